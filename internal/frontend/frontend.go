@@ -107,7 +107,7 @@ func New(config Config) *Frontend {
 	})
 	executor.auth = f.auth
 	f.server.Meter, f.server.Spans = traffic.NewMeter(f.auth.HasSeen), config.Spans
-	f.indexer, f.packer = objectblob.NewIndexer(executor, config.Format, config.Log), objectblob.NewPacker(config.Log)
+	f.indexer, f.packer = objectblob.NewIndexer(executor, config.Log), objectblob.NewPacker(config.Log)
 	f.lake = datalake.New(blob.New(blob.Config{
 		Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: config.Streams, Format: config.Format, Indexer: f.indexer, Packer: f.packer,
 		MemoryBytes: config.MemoryBytes, Hosts: blob.NewHosts(config.BlobHosts, config.AskBlobHosts), Outside: config.Outside,

@@ -42,7 +42,7 @@ var frontendMutations = []mutation{
 		one("frontend/datalake/errors.go", "err == nil || !p.changed.Load() {", "true {")},
 
 	{19, "a rename stores no record",
-		one("frontend/datalake/record.go", "if !n.blobs.Format.Finalized() {", "if true {")},
+		one("frontend/datalake/record.go", "slices.Sort(n.plan.replaces)", "if true {\nreturn nil\n}\nslices.Sort(n.plan.replaces)")},
 
 	{19, "a rename that has not begun is finished",
 		one("frontend/datalake/resume.go", "err != nil || !hasBegun(&record.Rename, &destination) {", "err != nil {")},

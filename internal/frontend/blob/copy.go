@@ -6,7 +6,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"strake/internal/format"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
@@ -71,7 +70,7 @@ type copyWishes struct {
 func (in *parser) copyWishes() *copyWishes {
 	return &copyWishes{
 		in.writeConditions(), in.attributes(blob.Headers{}), in.choice("x-ms-seal-blob", "true", "false"), in.copiesTags(),
-		in.checksums("x-ms-source-content-md5", "x-ms-source-content-crc64"), withoutSignature(in.r.Header(sourceHeader)), false,
+		in.checksums("x-ms-source-content-md5", "x-ms-source-content-crc64"), withoutSignature(in.r.Header(sourceHeader)), true,
 	}
 }
 
@@ -99,7 +98,6 @@ func (w *copyWishes) applyTo(p blob.Properties) (blob.Properties, error) {
 
 func (c *call) attemptCopy(copier *Copier) error {
 	wishes := c.in.copyWishes()
-	wishes.noFile = c.Format.AtLeast(format.V8)
 	if !rest.FitsXML(wishes.origin) {
 		return rest.InvalidHeader(sourceHeader, wishes.origin)
 	}
@@ -112,7 +110,7 @@ func (c *call) attemptCopy(copier *Copier) error {
 	if err != nil {
 		return err
 	}
-	wishes.noFile = wishes.noFile && !s.isAt(c.ref) // A file that is restored from its own history stays one.
+	wishes.noFile = !s.isAt(c.ref) // A file that is restored from its own history stays one.
 	content, err := s.locate(c.r.Context())
 	if err != nil {
 		return err

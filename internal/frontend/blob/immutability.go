@@ -26,8 +26,6 @@ var (
 	holdBlob    = auth.Need{Level: auth.OnObject, Account: "i", Service: "i", Roles: access.BlobWriters}
 )
 
-var errNotFinalized = rest.Fail("FeatureNotSupported", "Legal holds and immutability policies can be set once the cluster's upgrade has been finalized.")
-
 // policy returns the end of the policy that the request asks for, or zero.
 func (in *parser) policy() (until blob.Ticks, locked bool) {
 	mode, date := in.choice(policyModeHeader, "Unlocked", "Locked", "Mutable"), in.date(policyUntilHeader)
@@ -42,12 +40,6 @@ func (in *parser) policy() (until blob.Ticks, locked bool) {
 	return blob.Ticks(date.Value), mode == "Locked"
 }
 
-func (c *call) requireFinalized() {
-	if !c.Format.Finalized() {
-		c.in.reject(errNotFinalized)
-	}
-}
-
 // parseImmutability has the blob that the request makes get the hold and the policy that it asks for.
 func (c *call) parseImmutability() {
 	var asked blob.Immutability
@@ -60,13 +52,11 @@ func (c *call) parseImmutability() {
 	}
 	if asked.Restricts() {
 		c.in.reject(c.grant.Allow(holdBlob, c.ref.Container.Name))
-		c.requireFinalized()
 		c.ref = c.ref.MakingImmutable(asked)
 	}
 }
 
 func (c *call) setLegalHold() error {
-	c.requireFinalized()
 	c.in.required(legalHoldHeader)
 	snapshot, k, hold := c.in.snapshot("snapshot"), c.in.writeConditions(), blob.Released
 	if c.in.flag(legalHoldHeader) {
@@ -87,7 +77,6 @@ func (c *call) setImmutabilityPolicy() error {
 func (c *call) deleteImmutabilityPolicy() error { return c.changePolicy(0, false) }
 
 func (c *call) changePolicy(until blob.Ticks, locked bool) error {
-	c.requireFinalized()
 	snapshot, k := c.in.snapshot("snapshot"), c.in.writeConditions()
 	if c.in.invalid != nil {
 		return c.in.invalid

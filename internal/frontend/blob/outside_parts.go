@@ -5,7 +5,6 @@ import (
 	"io"
 	"strings"
 
-	"strake/internal/format"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 	"strake/internal/rpc"
@@ -32,7 +31,7 @@ var (
 func (o *outsideSource) partsOf(source *payload) (parts []blob.Part, parted bool, err error) {
 	kind := source.outside.Get("x-ms-blob-type")
 	query := map[string]string{"BlockBlob": "comp=blocklist&blocklisttype=committed", "PageBlob": "comp=pagelist&maxresults=10000"}[kind]
-	if query == "" || source.length == 0 || !o.ref.Container.Format.AtLeast(format.V8) {
+	if query == "" || source.length == 0 {
 		return nil, false, nil
 	}
 	o.r.CountAsArrival() // The content has begun to come, though it is read only after the list.

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
@@ -30,7 +29,7 @@ func (o *outsideSource) destination() (d destinationState, err error) {
 	switch {
 	case rest.CodeOf(err) != "BlobNotFound":
 		return destinationState{Properties: status.Properties}, err
-	case o.r.Query("comp") != "" || !o.Format.AtLeast(format.V8):
+	case o.r.Query("comp") != "":
 		return d, nil
 	}
 	d.absence, err = blob.NoteAbsence(o.r.Context(), o.ref)

@@ -3,7 +3,6 @@ package datalake
 import (
 	"net/http"
 
-	"strake/internal/format"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
@@ -16,14 +15,8 @@ import (
 
 var errClaimed = rest.Fail(blob.Claimed, "")
 
-func (s *Service) hasClaims() bool { return s.blobs.Format.AtLeast(format.V8) }
-
 // claim is for the locked source of the rename whose record has that ID.
 func (k *intentLock) claim(id string) error {
-	if !k.hasClaims() {
-		return nil
-	}
-	k.claimed = true
 	if err := blob.Claims(k.on).Add(k.life.Context(), id); err != nil || k.target == nil {
 		return err
 	}
@@ -33,17 +26,10 @@ func (k *intentLock) claim(id string) error {
 // noteBeginning takes the outcome of the write that begins a rename, and returns it. If that write may yet arrive, the
 // locks are left to lapse, since a rival would find no destination, and take the claims for void.
 func (k *intentLock) noteBeginning(err error) error {
-	for held := k; held != nil && held.claimed && isUnknown(err); held = held.target {
+	for held := k; held != nil && isUnknown(err); held = held.target {
 		held.ended = true
 	}
 	return k.progress.note(err)
-}
-
-// noteDestination lets a continuation tell whether the rename still has the directories that it began with.
-func (k *intentLock) noteDestination(created blob.Ticks) {
-	if k.claimed {
-		k.destination = created
-	}
 }
 
 func (s *Service) locate(account string, path blob.Path) blob.Ref {

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/test/must"
 )
@@ -130,24 +129,6 @@ func TestRenamesToEachOthersSourcesDoNotWaitForEachOther(t *testing.T) {
 		if got := w.stateWhenFinished(); got != "a=a" {
 			w.Errorf("there is %q", got)
 		}
-	})
-}
-
-func TestFormat7StoresNoClaim(t *testing.T) {
-	inWorldAt(t, format.NewGate(format.V7), func(w *world) {
-		w.fill("old/a")
-		w.intercept(func(command string) error {
-			if strings.HasPrefix(command, "blob.claim") {
-				w.Errorf("%s is sent", command)
-			}
-			return nil
-		})
-		w.expect(http.StatusCreated, "PUT old/b", "", from("old/a")...)
-		w.interruptRename()
-		w.otherFrontend(w)
-		w.settle()
-		w.expect(http.StatusCreated, "PUT last", "", from("new")...)
-		w.has("last/", "last/b")
 	})
 }
 
@@ -297,6 +278,15 @@ func TestAContinuationKeepsItsWalksState(t *testing.T) {
 		continuation := want.continuation([]byte(strconv.Itoa(random.Int())), "0123456789abcdef", "ID")
 		if id, got, ok := parseWalk(continuation, "0123456789abcdef"); !ok || id != "ID" || got != want {
 			t.Fatalf("%s gave %q, %+v, %t; want %+v", continuation, id, got, ok, want)
+		}
+	}
+}
+
+// dropClaims leaves the interrupted renames as format 7 did, which stored no claims.
+func (w *world) dropClaims() {
+	for _, record := range must.Get(blob.RenameLog{Executor: w}.All(w.Context())) {
+		for _, path := range []blob.Path{record.Source, record.Destination} {
+			must.Succeed(w, blob.Claims{Container: w.lake, Name: path.Name}.Remove(w.Context(), ""))
 		}
 	}
 }

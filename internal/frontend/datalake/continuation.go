@@ -24,7 +24,7 @@ type walkState struct {
 	clashes    bool // The Blob API has made a name beneath this directory both a file and a prefix.
 	secondPass bool
 
-	destination blob.Ticks // If a rename has a claim, the Created of its destination's blob.
+	destination blob.Ticks // The Created of the blob of a rename's destination, which tells that from a later directory of its name.
 
 	heldAt blob.Ticks // The latest run time at which a delete is known to have had its first lock.
 	lapsed bool       // It has lost that lock since.

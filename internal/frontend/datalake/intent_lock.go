@@ -29,7 +29,6 @@ type intentLock struct {
 	stride   stride
 
 	walkState
-	claimed  bool     // By this request.
 	passed   []string // The claims that earlier requests have on the path.
 	surveyed bool     // This request has looked at all that lies beneath.
 

@@ -14,7 +14,7 @@ var errNotCrossed = errors.New("a copy has yet to reach the account's other site
 // checkHasCrossed comes before a copy is locked, since the lock is sent too. A request needs no
 // such check, and nor does the destination that it has made, because the seed waits for those.
 func (n *renaming) checkHasCrossed(copied blob.Ref) error {
-	if n.resumed == nil || !n.hasClaims() || !n.isLinked() {
+	if n.resumed == nil || !n.isLinked() {
 		return nil
 	}
 	if crossed, err := blob.HasCrossed(n.life.Context(), copied); crossed || err != nil {

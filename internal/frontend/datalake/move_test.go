@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -74,7 +73,6 @@ func TestARenameThatMayReplaceNothingCanBeFinishedWhereverItStopped(t *testing.T
 func TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy(t *testing.T) {
 	const tags = "<Tags><TagSet><Tag><Key>keep</Key><Value>yes</Value></Tag></TagSet></Tags>"
 	const awayAndBack = "that, and a move away and back"
-	gates := map[string]*format.Gate{awayAndBack: format.NewGate(format.V7)} // From format 8, moving a copy deletes its original.
 	for name, changes := range map[string][]request{
 		"an append to the source": {sending("PATCH old/f?action=append&position=2", "z")},
 		"other appended bytes":    {sending("PATCH old/f?action=flush&position=1", ""), sending("PATCH old/f?action=append&position=1", "z")},
@@ -88,7 +86,7 @@ func TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy(t *testing.T) {
 		},
 		"another file's copy": {sending("PUT new/f", "", from("new/g")...)},
 	} {
-		inWorldAt(t, gates[name], func(w *world) {
+		inWorld(t, func(w *world) {
 			for _, path := range []string{"old/f", "old/g"} {
 				w.putBlob(path, "x")
 				w.expect(http.StatusAccepted, "PATCH "+path+"?action=append&position=1", "y")
@@ -102,6 +100,9 @@ func TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy(t *testing.T) {
 			})
 			w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
 			w.intercept(func(string) error { return nil })
+			if name == awayAndBack {
+				w.dropClaims() // Or else moving the copy deletes its original.
+			}
 			w.permit("racwdt")
 			for _, change := range changes {
 				if a := change(w); !a.succeeded() {

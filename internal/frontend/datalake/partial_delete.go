@@ -3,7 +3,6 @@ package datalake
 import (
 	"cmp"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 )
 
@@ -22,25 +21,19 @@ func (c *call) partialDelete(directory found) partialDelete {
 	return partialDelete{note, c}
 }
 
-func (p partialDelete) isPossible() bool { return p.call.blobs.Format.AtLeast(format.V8) }
-
 // store reports whether an earlier request had left the note.
 func (p partialDelete) store() (stood bool, err error) {
-	if p.isPossible() {
-		stood, err = p.Note(p.call.life.Context(), true)
-	}
+	stood, err = p.Note(p.call.life.Context(), true)
 	return stood, asUnapplied(err)
 }
 
 func (p partialDelete) remove() {
-	if p.isPossible() {
-		_, _ = p.Note(p.call.life.Context(), false) // Or else it expires.
-	}
+	_, _ = p.Note(p.call.life.Context(), false) // Or else it expires.
 }
 
 // classify takes the failure of a request that has changed nothing itself.
 func (p partialDelete) classify(failure error) error {
-	if !p.isPossible() || !isObstacle(failure) {
+	if !isObstacle(failure) {
 		return failure
 	}
 	stands, err := p.Stands(p.call.life.Context())

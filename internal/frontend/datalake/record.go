@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"strake/internal/format"
 	blobapi "strake/internal/frontend/blob"
 	"strake/internal/limits"
 	"strake/internal/object/blob"
@@ -66,23 +65,16 @@ func (p *plan) replace(name string, existing *blob.Properties) {
 	p.replaces = append(p.replaces, existing.Fingerprint(name))
 }
 
-// record stores what another front-end needs to finish the rename, and leaves its claims. Format 6 has no such record.
+// record stores what another front-end needs to finish the rename, and leaves its claims.
 func (n *renaming) record(source *intentLock, kind blob.RenameKind) error {
 	if err := n.checkUnlinked(); err != nil {
 		return err
 	}
-	if !n.blobs.Format.Finalized() {
-		return nil
-	}
-	replaces := n.plan.replaces
-	if !n.blobs.Format.AtLeast(format.V8) { // Any other file is replaced only by a client's request.
-		replaces = replaces[:min(len(replaces), blob.MaxReplaced)]
-	}
-	slices.Sort(replaces)
+	slices.Sort(n.plan.replaces)
 	err := n.renames.Put(n.life.Context(), &blob.Rename{
 		ID: source.id, Account: n.source.Container.Account, Kind: kind, LeaseID: n.Source.LeaseID,
 		Source: pathOf(n.source), Destination: pathOf(n.path),
-		MovesUpTo: n.plan.movesUpTo, MergesInto: n.plan.mergesInto, Replaces: replaces, Clashes: source.clashes,
+		MovesUpTo: n.plan.movesUpTo, MergesInto: n.plan.mergesInto, Replaces: n.plan.replaces, Clashes: source.clashes,
 	})
 	if kind != blob.FileRename {
 		n.recorded = time.Now()
@@ -122,10 +114,8 @@ func (n *renaming) dropRecord(source *intentLock) {
 	if source.target != nil {
 		claimed = append(claimed, n.path)
 	}
-	if n.blobs.Format.Finalized() {
-		service, id := n.Service, source.id
-		blobapi.CleanUp(n.life, func(ctx context.Context) error { return service.forget(ctx, id, claimed...) })
-	}
+	service, id := n.Service, source.id
+	blobapi.CleanUp(n.life, func(ctx context.Context) error { return service.forget(ctx, id, claimed...) })
 }
 
 // forget removes a rename's claims on some paths, and only then its record, so that none is left behind.
@@ -137,7 +127,7 @@ func (s *Service) forget(ctx context.Context, id string, claimed ...blob.Ref) er
 }
 
 func (s *Service) unclaim(ctx context.Context, id string, claimed ...blob.Ref) (err error) {
-	for i := 0; i < len(claimed) && s.hasClaims() && err == nil; i++ {
+	for i := 0; i < len(claimed) && err == nil; i++ {
 		err = unlessNoFileSystem(blob.Claims(claimed[i]).Remove(ctx, id))
 	}
 	return err

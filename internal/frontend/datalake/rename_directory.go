@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 
-	"strake/internal/format"
 	blobapi "strake/internal/frontend/blob"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
@@ -91,9 +90,6 @@ func (n *renaming) continueRename(from []byte) error {
 
 // isUnfinished reports whether a continuation's rename still has its source. It fails unless that is so, or the rename is complete.
 func (n *renaming) isUnfinished(source *intentLock) (bool, error) {
-	if source.destination == 0 { // It began before format 8.
-		return true, n.checkUnlinked()
-	}
 	ctx := n.life.Context()
 	if destination, err := lookUp(ctx, n.path); err != nil || !destination.hasBlob() || destination.Created != source.destination {
 		return false, cmp.Or(err, errOvertaken)
@@ -111,7 +107,7 @@ func (n *renaming) isUnfinished(source *intentLock) (bool, error) {
 // walkOn does one request's share of a directory's rename.
 func (n *renaming) walkOn(source *intentLock, from []byte) error {
 	err := n.moveContents(source, from)
-	if source.finished && !source.ended && n.hasClaims() { // There was no blob, whose delete would have done this.
+	if source.finished && !source.ended { // There was no blob, whose delete would have done this.
 		_ = blob.Claims(source.on).Remove(n.life.Context(), "") // Without its record a claim does not count.
 	}
 	if source.finished {
@@ -145,7 +141,7 @@ func (n *renaming) prepareDestination(source *intentLock, attributes blob.Attrib
 		}
 		n.plan.mergesInto = existing.Created // By this the record knows it from a later directory of its name.
 		err := n.record(source, blob.DirectoryMerge)
-		source.noteDestination(existing.Created)
+		source.destination = existing.Created
 		return n.answer(http.StatusCreated, blob.Receipt{Modified: existing.Modified}, err)
 	}
 	if err := n.record(source, blob.DirectoryRename); err != nil {
@@ -156,7 +152,7 @@ func (n *renaming) prepareDestination(source *intentLock, attributes blob.Attrib
 		attributes, k, taken = attributesOf(blob.Headers{}, bareMark), blob.Conditions{}, errRaced
 	}
 	receipt, err := mark(n.life.Context(), n.path.Delivering(source.id), attributes, k)
-	source.noteDestination(receipt.Modified)
+	source.destination = receipt.Modified
 	if isTaken(source.noteBeginning(err)) {
 		err = taken
 	} else if err == nil { // A write past a blob that was soft-deleted ends the lock.
@@ -224,13 +220,7 @@ func (n *renaming) checkMutable(path blob.Ref, p *blob.Properties) error {
 	if err != nil || !p.Immutability.Restricts() && policy.Retention == 0 {
 		return err
 	}
-	if n.blobs.Format.AtLeast(format.V8) {
-		return asUnapplied(unlessMissing(blob.CheckReplaceable(ctx, path)))
-	}
-	if _, err := path.Deletable(ctx, blob.Conditions{}); rest.CodeOf(err) != "SnapshotsPresent" { // They stay when it is replaced.
-		return unlessMissing(err)
-	}
-	return nil
+	return asUnapplied(unlessMissing(blob.CheckReplaceable(ctx, path)))
 }
 
 // checkDelivered refuses to replace a file, unless an earlier try of the rename has copied path there, as it is now.

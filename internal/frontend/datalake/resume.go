@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/format"
 	blobapi "strake/internal/frontend/blob"
 	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
@@ -56,7 +55,7 @@ func (s *Service) FinishRenames(ctx context.Context, log *slog.Logger) {
 	deadlines := &wait.Deadlines{Parent: context.WithValue(ctx, finishingKey{}, true), Limit: partition.MaxLife}
 	for wait.Sleep(ctx, scanInterval-rand.N(scanInterval/2)) == nil {
 		var from []byte
-		for more := s.blobs.Format.Finalized(); more && ctx.Err() == nil; more = len(from) > 0 {
+		for more := true; more && ctx.Err() == nil; more = len(from) > 0 {
 			ids, next, err := s.renames.Due(deadlines.From(time.Now()), from)
 			if err != nil {
 				log.Debug("cannot look for interrupted renames at present", "error", err)
@@ -97,11 +96,8 @@ func (s *Service) finish(life *background, id string, log *slog.Logger) {
 			log.Info("finished a rename that was interrupted")
 		}
 	case (err == errBlocked || isObstacle(err)) && overdue:
-		if n.hasClaims() {
-			n.suspend(log.With("error", err))
-			return
-		}
-		log.Warn("a rename that was interrupted has left blobs in its source; sending it again moves them", "error", err)
+		n.suspend(log.With("error", err))
+		return
 	default:
 		log.Debug("cannot finish a rename at present", "error", err)
 		return
@@ -148,16 +144,14 @@ func (n *renaming) recallLease() error {
 func (n *renaming) resume() (err error) {
 	defer httpd.ContainPanic(&err)
 	record := n.resumed
-	if n.blobs.Format.AtLeast(format.V8) {
-		if err := n.renames.Complete(n.life.Context(), &record.Rename); err != nil {
-			return err
-		}
+	if err := n.renames.Complete(n.life.Context(), &record.Rename); err != nil {
+		return err
 	}
 	return n.withLock(n.source.WithoutWaiting(), "", func(source *intentLock) error {
 		if err := n.recallLease(); err != nil {
 			return err
 		}
-		n.begun = !n.hasClaims() || slices.Contains(source.passed, record.ID)
+		n.begun = slices.Contains(source.passed, record.ID)
 		return n.withTarget(source, func() error {
 			destination, err := lookUp(n.life.Context(), n.path)
 			if err != nil || !hasBegun(&record.Rename, &destination) {

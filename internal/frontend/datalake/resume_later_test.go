@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/limits"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
@@ -130,16 +129,18 @@ func TestNoRenameIsFinishedInAFileSystemThatWasMadeAgain(t *testing.T) {
 // The front-end dies while the file has both names. Copying it a second time would bring back what a client has taken away.
 func TestACopyThatHasBeenTakenAwayIsNotMadeAgain(t *testing.T) {
 	remove := func(w *world) { w.expect(http.StatusAccepted, "DELETE new/a", "") }
-	gates := map[string]*format.Gate{"renamed": format.NewGate(format.V7)} // From format 8, moving a copy deletes its original.
 	for name, tc := range map[string]struct {
 		takeAway func(*world)
 		want     string
 	}{
 		"deleted":              {remove, "new/ old/a=old/a"},
 		"replaced and deleted": {func(w *world) { w.putBlob("new/a", "later"); remove(w) }, "new/ old/a=old/a"},
-		"renamed":              {func(w *world) { w.expect(http.StatusCreated, "PUT done", "", from("new/a")...) }, "done=old/a new/ old/a=old/a"},
+		"renamed": {func(w *world) {
+			w.dropClaims() // Or else moving the copy deletes its original.
+			w.expect(http.StatusCreated, "PUT done", "", from("new/a")...)
+		}, "done=old/a new/ old/a=old/a"},
 	} {
-		inWorldAt(t, gates[name], func(w *world) {
+		inWorld(t, func(w *world) {
 			w.fill("old/a")
 			w.dieAfter(nth(1, "blob.copy"))
 			w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)

@@ -6,13 +6,11 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	blobapi "strake/internal/frontend/blob"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
@@ -223,14 +221,13 @@ func TestFinishingARenameUndoesNoLaterWrite(t *testing.T) {
 
 // An earlier rename has left both names and no record, so only the ID in its copy tells the two apart.
 func TestARefusedRenameIsNotFinishedFromAnEarlierOnesCopy(t *testing.T) {
-	gate := format.NewGate(format.Oldest)
-	inWorldAt(t, gate, func(w *world) {
+	inWorld(t, func(w *world) {
 		w.fill("old")
 		w.dieAfter(nth(1, "blob.copy"))
 		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
 		w.revive()
 		time.Sleep(blob.RenameGrace)
-		gate.Finalize()
+		w.dropRecords()
 		w.otherFrontend(nil)
 		w.expect(http.StatusPreconditionFailed, "PUT new", "", from("old", "If-Match", `"0x1"`)...)
 		w.settle()
@@ -325,26 +322,10 @@ func TestAFileOfAnyNumberOfBlocksIsMoved(t *testing.T) {
 	}
 }
 
-func TestFormat6StoresNoRecordAndNoPart(t *testing.T) {
-	gate := format.NewGate(format.Oldest)
-	inWorldAt(t, gate, func(w *world) {
-		w.otherFrontend(w)
-		w.around.Store(new(func(command string, run func() ([]byte, error)) ([]byte, error) {
-			if !gate.Finalized() && (strings.HasPrefix(command, "rename.") || command == "blob.movable" || command == "blob.receive-part") {
-				w.Errorf("%s is sent", command)
-			}
-			return run()
-		}))
-		for i := range 3 {
-			w.fill("old/" + strconv.Itoa(i))
-		}
-		w.expect(http.StatusCreated, "PUT old/a", "", from("old/0")...)
-		w.putBlob("old/"+longName, "big")
-		w.stageMany("old/" + longName)
-		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
-		w.settle()
-		gate.Finalize()
-		w.expect(http.StatusCreated, "PUT new", "", from("old")...)
-		w.has("new/", "new/1", "new/2", "new/a", "new/"+longName)
-	})
+// dropRecords leaves the interrupted renames as format 6 did, which stored no records.
+func (w *world) dropRecords() {
+	log := blob.RenameLog{Executor: w}
+	for _, record := range must.Get(log.All(w.Context())) {
+		must.Succeed(w, log.Drop(w.Context(), record.ID))
+	}
 }

@@ -11,7 +11,7 @@
 //  4. An unfinished rename or delete gets a 2xx only if its client is known to follow continuations.
 //  5. A rename's record is durable before its first change, and any front-end finishes the rename from it.
 //     That one begins nothing, and neither moves nor replaces a blob that has been written since the rename began.
-//  6. From format 8, a rename that has begun keeps its source from every other rename and recursive delete until it ends or is suspended.
+//  6. A rename that has begun keeps its source from every other rename and recursive delete until it ends or is suspended.
 //  7. No walk goes on after its lock has lapsed without checking that its directory is still the one that it began with.
 package datalake
 

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/rpc"
 	"strake/test/must"
@@ -47,29 +46,27 @@ func (w *world) holders(i int, content string) (directories []string) {
 	return directories
 }
 
-func TestAWideRenameMovesEveryFileAndUsesGroupsOnlyInFormat7(t *testing.T) {
-	for _, gate := range []*format.Gate{nil, format.NewGate(format.Oldest)} {
-		inWorldAt(t, gate, func(w *world) {
-			contents := w.fillWidely()
-			var groups atomic.Int64
-			w.intercept(func(command string) error {
-				if strings.HasSuffix(command, "-group") {
-					groups.Add(1)
-				}
-				return nil
-			})
-			w.expect(http.StatusCreated, "PUT new", "", from("old")...)
-			for i, content := range contents {
-				if got := w.holders(i, content); !slices.Equal(got, []string{"new"}) {
-					w.Fatalf("file %d is in %q", i, got)
-				}
+func TestAWideRenameMovesEveryFileInGroups(t *testing.T) {
+	inWorld(t, func(w *world) {
+		contents := w.fillWidely()
+		var groups atomic.Int64
+		w.intercept(func(command string) error {
+			if strings.HasSuffix(command, "-group") {
+				groups.Add(1)
 			}
-			w.expect(http.StatusOK, "DELETE new?recursive=true", "")
-			if left := w.names(""); len(left) > 0 || groups.Load() > 0 != gate.Finalized() {
-				w.Errorf("%d groups were sent, and %d blobs are left", groups.Load(), len(left))
-			}
+			return nil
 		})
-	}
+		w.expect(http.StatusCreated, "PUT new", "", from("old")...)
+		for i, content := range contents {
+			if got := w.holders(i, content); !slices.Equal(got, []string{"new"}) {
+				w.Fatalf("file %d is in %q", i, got)
+			}
+		}
+		w.expect(http.StatusOK, "DELETE new?recursive=true", "")
+		if left := w.names(""); len(left) > 0 || groups.Load() == 0 {
+			w.Errorf("%d groups were sent, and %d blobs are left", groups.Load(), len(left))
+		}
+	})
 }
 
 func TestAGroupThatFailsLosesNoFile(t *testing.T) {

@@ -128,9 +128,7 @@ func (k *intentLock) nextBatch(listing *blob.Listing) (waves map[int][]blob.Ref,
 		k.stride.narrow()
 	}
 	listing.Limit, _ = k.stride.sizes()
-	if container.Format.Finalized() {
-		container.Grouper = k.stride.grouper
-	}
+	container.Grouper = k.stride.grouper
 	waves = map[int][]blob.Ref{math.MaxInt: nil}
 	var overtaken bool
 	progress, err = k.list(listing, func(e *blob.Entry) {

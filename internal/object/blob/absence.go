@@ -19,7 +19,7 @@ type Absence string
 
 func (a *Absence) code(c *codec) { text(c, a) }
 
-// NoteAbsence returns the same name twice only if the blob has not existed in between. It needs format 8.
+// NoteAbsence returns the same name twice only if the blob has not existed in between.
 func NoteAbsence(ctx context.Context, r Ref) (absence Absence, err error) {
 	err = r.call(ctx, noteAbsenceCommand, &none{}, nil, &absence)
 	if _, refused := errors.AsType[*partition.Refusal](err); err != nil && !refused && !rpc.NotApplied(err) { // It changes nothing that can be seen.

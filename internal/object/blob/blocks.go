@@ -28,7 +28,7 @@ type stage struct {
 	blocks   int
 	idBytes  int // All of a blob's block IDs have one length.
 
-	// start is the position below which a flush has discarded all keys, so that none may be used again. It needs format 8.
+	// start is the position below which a flush has discarded all keys, so that none may be used again.
 	start int64
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // A rename outlives its intent locks, so it leaves a claim on its source, and on a directory's destination: the ID of its record. A claim
-// never lapses, and stops no write. It stops whoever would lock the name, until that has read the record and named the claim. Claims need format 8.
+// never lapses, and stops no write. It stops whoever would lock the name, until that has read the record and named the claim.
 
 // maxClaims bounds those on one name. It has several only if several renames, or tries of one, have been interrupted.
 const maxClaims = 64

@@ -20,7 +20,7 @@ func Commands() []*partition.Command {
 		appendCommand, sealCommand, planPackCommand, packCommand,
 		appendToFileCommand, flushCommand, describeCommand, deletableCommand, notePartialCommand, isPartialCommand,
 		putPagesCommand, pageRangesCommand,
-		snapshotCommand, copyCommand, putCopyCommand, putPartedCopyCommand, noteAbsenceCommand, lockCommand, unlockCommand, unlockedCommand, movableCommand, movableWholeCommand,
+		snapshotCommand, copyCommand, putCopyCommand, putPartedCopyCommand, noteAbsenceCommand, lockCommand, unlockCommand, unlockedCommand, movableCommand,
 		receivePartCommand, commitTransferCommand, abortTransferCommand, importBlockCommand, importBlockListCommand,
 		putRenameCommand, dropRenameCommand, dueRenamesCommand, takeRenameCommand, listRenamesCommand, restoreRenameCommand, suspendRenameCommand, crossedCommand, replaceableCommand, getRenameCommand, lockPastCommand, claimCommand, claimsCommand,
 		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,
@@ -104,9 +104,8 @@ func (a *addressing) code(c *codec) {
 	text(c, &a.lockID)
 }
 
-// trailer follows a command's own arguments from format 7 on. Its presence tells the owner that it may store that format's rows.
+// trailer follows a command's own arguments.
 type trailer struct {
-	present  bool
 	delivery string // For the Origin of a blob that Put makes.
 	resumes  Ticks  // See Ref.Resuming.
 
@@ -117,17 +116,12 @@ type trailer struct {
 }
 
 func (t *trailer) code(c *codec) {
-	if c.decoding {
-		t.present = c.in.Len() > 0
-	}
-	if t.present {
-		text(c, &t.delivery)
-		number(c, &t.resumes)
-		t.policy.code(c)
-		t.immutability.code(c)
-		t.capture.code(c)
-		t.indexed.code(c)
-	}
+	text(c, &t.delivery)
+	number(c, &t.resumes)
+	t.policy.code(c)
+	t.immutability.code(c)
+	t.capture.code(c)
+	t.indexed.code(c)
 }
 
 // Locate returns the boundary of a blob's rows. Only its container need exist.
@@ -147,8 +141,7 @@ func (r Ref) execute(ctx context.Context, command *partition.Command, args messa
 		c := codec{out: make([]byte, 0, usualMessageBytes)}
 		(&addressing{r.Version, settings.Protection, r.precondition, r.lockID}).code(&c)
 		args.code(&c)
-		finalized := r.Container.Format.Finalized() || policy != ContainerPolicy{} || len(settings.Watches) > 0 // A front-end may hear of those first.
-		(&trailer{finalized, r.delivery, r.resumes, policy, r.immutability, r.Container.capture(settings.Watches), tags.indexedTags}).code(&c)
+		(&trailer{r.delivery, r.resumes, policy, r.immutability, r.Container.capture(settings.Watches), tags.indexedTags}).code(&c)
 		return c.out
 	}
 	send := func() ([]byte, error) {

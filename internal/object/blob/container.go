@@ -129,10 +129,7 @@ func StoreMetadata(entry *catalog.Entry, metadata []byte) error {
 
 // Create makes the container.
 func (t Container) Create(ctx context.Context, metadata []byte, public access.Public) (ContainerStatus, error) {
-	entry := catalog.Entry{Name: t.Name}
-	if t.Format.Finalized() {
-		entry.Policy = ContainerPolicy{TagIndex: TagIndex{State: Indexed}}.stored()
-	}
+	entry := catalog.Entry{Name: t.Name, Policy: ContainerPolicy{TagIndex: TagIndex{State: Indexed}}.stored()}
 	(&ContainerStatus{Metadata: metadata, Access: access.Rules{Public: public}}).store(&entry)
 	entry, err := t.Catalog.Create(ctx, t.Account, entry)
 	if err != nil {

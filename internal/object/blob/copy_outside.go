@@ -40,12 +40,12 @@ func (a *putPartedCopyArgs) code(c *codec) {
 	list(c, &a.parts, (*Part).code)
 }
 
-// PutCopy is Copy for a source outside the cluster, whose bytes come as a body. It must not be used before format 7.
+// PutCopy is Copy for a source outside the cluster, whose bytes come as a body.
 func (r Ref) PutCopy(ctx context.Context, p Properties, body Body, k Conditions) (Receipt, error) {
 	return giving(r, p.Tags).write(ctx, putCopyCommand, &putCopyArgs{k, p, body}, body.Last)
 }
 
-// PutPartedCopy is PutCopy for a blob of those parts of the body, which are in order. It needs format 8.
+// PutPartedCopy is PutCopy for a blob of those parts of the body, which are in order.
 func PutPartedCopy(ctx context.Context, r Ref, p Properties, body Body, parts []Part, k Conditions) (Receipt, error) {
 	return giving(r, p.Tags).write(ctx, putPartedCopyCommand, &putPartedCopyArgs{putCopyArgs{k, p, body}, parts}, body.Last)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // HasCrossed reports whether no change of a blob waits to be sent to its account's other site.
-// Amid a large backlog it may say false for longer. It needs format 8.
+// Amid a large backlog it may say false for longer.
 func HasCrossed(ctx context.Context, r Ref) (bool, error) {
 	var answer crossed
 	err := r.call(ctx, crossedCommand, &none{}, nil, &answer)

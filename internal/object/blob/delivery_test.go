@@ -1,42 +1,43 @@
 package blob
 
 import (
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/test/must"
 )
 
 func TestADeliveryOutlastsAnUpgradeAndARestore(t *testing.T) {
 	var displaced Displacement
-	delivery := func(p Properties, container string, version format.Version) Delivery {
-		in := Container{Name: container, Format: format.NewGate(version)}
+	delivery := func(p Properties, container string) Delivery {
+		in := Container{Name: container}
 		var m Movable
 		m.Properties = p
 		return m.DeliveryTo(Ref{Container: in, Name: "old"}, Ref{Container: in, Name: "new"}, displaced)
 	}
 	h := head{Properties: Properties{Type: BlockBlob, Modified: 1000, modifiedOffset: 10, relabelledAfter: 5, Immutability: Immutability{Until: 7, ends: 8}}}
-	before, after := delivery(h.Properties, "lake", format.V7), delivery(h.Properties, "lake", format.V8)
-	if !after.Is(before.Digest) || !before.Is(after.Digest) {
-		t.Error("one format does not know the other's digest")
+	before := string(must.Get(hex.DecodeString("26ae964e5c484b53ef2b9976829d6e8fe5a9c4229101d1ec01f29cf6132b5fa7"))) // As format 7 stored it.
+	after := delivery(h.Properties, "lake")
+	if !after.Is(before) {
+		t.Error("a digest of format 7 is not known")
 	}
 
 	row := partition.Row{Value: appendEncoded([]byte{formatVersion}, &record{fields: &h})}
 	row.Value = must.Get(ShiftTimers((&rowStore{boundary: []byte("old")}).key(headRow), row, time.Hour))
 	must.Get(parseRow(row, &h))
-	if !delivery(h.Properties, "copy", format.V8).Is(after.Digest) {
+	if !delivery(h.Properties, "copy").Is(after.Digest) {
 		t.Error("a restore has changed the digest")
 	}
 	displaced = Displacement{"lake", "lake", Ticks(time.Hour / tick), 0}
-	if !delivery(h.Properties, "copy", format.V8).Is(before.Digest) {
+	if !delivery(h.Properties, "copy").Is(before) {
 		t.Error("a restored rename does not know a digest from before format 8")
 	}
-	if h.Modified++; delivery(h.Properties, "copy", format.V8).Is(after.Digest) {
+	if h.Modified++; delivery(h.Properties, "copy").Is(after.Digest) {
 		t.Error("a write has not changed the digest")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 )
@@ -20,7 +19,7 @@ const (
 )
 
 // A departure says that a copy which a directory's rename had made has gone. It stays for as long as an earlier rename
-// of its account is unfinished. Its row has no fields until the collector renews it, which needs format 8.
+// of its account is unfinished. Its row has no fields until the collector renews it.
 type departure struct {
 	at Ticks // In run time.
 
@@ -37,7 +36,7 @@ func (d *departure) code(c *codec) {
 
 // noteDeparture is for a blob that is being deleted or replaced. Only in a directory's rename is a delivery a digest alone.
 func (b *rows) noteDeparture(h *head) {
-	if h != nil && b.trailer.present && len(h.Origin.Delivery) == sha256.Size {
+	if h != nil && len(h.Origin.Delivery) == sha256.Size {
 		b.put(b.key(departureRow), &none{}, nil, departureLife)
 	}
 }
@@ -84,7 +83,7 @@ func (s *Departures) Expire(tx partition.Tx, key []byte) error {
 	began, found := earliest[account]
 	switch needed := earliest == nil || found && began < d.at || resumes; {
 	case err != nil:
-	case d.unneeded && !needed, !tx.Format().AtLeast(format.V8):
+	case d.unneeded && !needed:
 		b.delete(key)
 	default:
 		b.put(key, &departure{d.at, !needed}, nil, departureLife)
@@ -95,7 +94,7 @@ func (s *Departures) Expire(tx partition.Tx, key []byte) error {
 func (s *Departures) readRenames(tx partition.Tx) map[string]Ticks {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.readAt) < renameReadingLife || !tx.Format().AtLeast(format.V8) {
+	if time.Since(s.readAt) < renameReadingLife {
 		return s.earliest
 	}
 	ctx, cancel := context.WithTimeout(tx.Context(), renameReadingTime)
@@ -116,7 +115,7 @@ func (s *Departures) readRenames(tx partition.Tx) map[string]Ticks {
 // askOtherSite follows readRenames. By the second of two looks, that site must have heard all that the first saw.
 func (s *Departures) askOtherSite(tx partition.Tx, account string) bool {
 	standing := tx.Standing(account)
-	if standing.Role == partition.Alone || !tx.Format().AtLeast(format.V8) {
+	if standing.Role == partition.Alone {
 		return false
 	}
 	s.mu.Lock()
@@ -128,8 +127,6 @@ func (s *Departures) askOtherSite(tx partition.Tx, account string) bool {
 		present, _ := tx.Present()
 		resumes = s.MayResume(ctx, account, standing.Term, present.Add(-departureLife/2))
 	}
-	if s.resumes != nil { // The format may have risen since readRenames looked at it.
-		s.resumes[account] = resumes
-	}
+	s.resumes[account] = resumes
 	return resumes
 }

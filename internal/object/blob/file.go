@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 )
 
@@ -91,7 +90,7 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 	}
 	b.layouts.setTail(&h.layout, h.tail)
 	h.Size, h.Headers, h.NoFile = a.Length, a.Headers.over(h.Headers), false
-	h.File = b.tx.Format().AtLeast(format.V8)
+	h.File = true
 	h.Origin.forgetCopy()
 	if a.Retain && used < s.blocks {
 		err = b.stages.unstage(s, staged[:used], a.Length)
@@ -136,7 +135,7 @@ func chooseAppends(staged []block, size, length int64) (added []block, used int,
 // unstage removes those of a stage's blocks that lie below a position, and are not all. If deleting each would write too much, it discards them together.
 func (b *stages) unstage(s stage, blocks []block, below int64) (err error) {
 	cost := len(blocks) * partition.WriteCost(len(b.blockKey(s, nil))+positionBytes, 0, 0)
-	if len(blocks) > 0 && b.written+cost > partition.MaxWriteBytes*7/8 && b.tx.Format().AtLeast(format.V8) {
+	if len(blocks) > 0 && b.written+cost > partition.MaxWriteBytes*7/8 {
 		within := b.blockKeys(s, nil)
 		s.start, within.End = below, b.blockKey(s, PositionID(below))
 		err = b.retireBy(within, 0)

@@ -24,7 +24,7 @@ const (
 
 // Grouper lets the commands of a directory's rename or delete share their trips to an owner, and their log records. The owner
 // runs each as it would alone. If any is refused it applies none, and each is then sent alone, so a caller cannot tell the difference.
-// All callers must serve one request, since a group is sent with the context of any of them. It must not be used before format 7.
+// All callers must serve one request, since a group is sent with the context of any of them.
 type Grouper struct {
 	mu     sync.Mutex
 	queues map[groupKind]*groupQueue

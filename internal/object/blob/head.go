@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/wire"
@@ -120,7 +119,7 @@ func (b *rows) readable(t *target) (*head, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h, withCacheControl(t.admitRead(&h.Properties, b.run), h.CacheControl, b.tx.Format())
+	return h, withCacheControl(t.admitRead(&h.Properties, b.run), h.CacheControl)
 }
 
 // anyType stands for a blob of whatever type.
@@ -245,9 +244,7 @@ func (b *rows) touch(p *Properties) {
 
 // noteRelabelled follows a change that leaves the ETag alone. Each moves ChangedAt on, even within one tick.
 func (b *rows) noteRelabelled(p *Properties) {
-	if b.tx.Format().AtLeast(format.V8) {
-		p.relabelledAfter = max(p.relabelledAfter+1, b.run-p.WrittenAt())
-	}
+	p.relabelledAfter = max(p.relabelledAfter+1, b.run-p.WrittenAt())
 }
 
 // ChangedAt is WrittenAt, or the run time of any later undelete, or change of tags or tier.

@@ -100,7 +100,7 @@ func (b *rows) admitChange(h *head, kind change) error {
 	return nil
 }
 
-// CheckReplaceable fails if a hold, a policy or a retention keeps another blob from taking this one's name. It needs format 8.
+// CheckReplaceable fails if a hold, a policy or a retention keeps another blob from taking this one's name.
 func CheckReplaceable(ctx context.Context, r Ref) error {
 	return r.call(ctx, replaceableCommand, &none{}, nil, &none{})
 }

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -274,14 +273,6 @@ func TestACopyDoesNotInheritImmutability(t *testing.T) {
 	f.ref.Name = "copy"
 	f.ok(f.ref.Copy(t.Context(), source.Properties, source.Pieces, Conditions{}))
 	f.ok(nil, f.delete())
-}
-
-func TestAFrontEndThatHasNotHeardOfTheUpgradeHonoursRetention(t *testing.T) {
-	f := newFixture(t)
-	f.write("a")
-	f.ok(nil, f.retain(retentionOf(period)))
-	f.ref.Container.Format = format.NewGate(format.Oldest)
-	f.refused(f.delete(), errRetained)
 }
 
 // The protection comes before each of the delete's commands in turn. One of the two must fail.

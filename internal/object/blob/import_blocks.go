@@ -25,7 +25,7 @@ func (a *importBlockArgs) code(c *codec) {
 	a.body.code(c)
 }
 
-// ImportBlock stores one of a transfer's blocks. They may go in any order, and have IDs of any length. It needs format 8.
+// ImportBlock stores one of a transfer's blocks. They may go in any order, and have IDs of any length.
 func (t *Transfer) ImportBlock(ctx context.Context, r Ref, id []byte, body Body) error {
 	return r.call(ctx, importBlockCommand, &importBlockArgs{*t, id, body}, body.Last, &none{})
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/object/tagindex"
 	"strake/internal/partition"
@@ -39,7 +38,6 @@ const (
 type Indexer struct {
 	catalog  *catalog.Catalog
 	executor partition.Executor
-	format   *format.Gate
 	log      *slog.Logger
 	hints    chan indexHint
 }
@@ -50,9 +48,9 @@ type indexHint struct {
 	entries            keys.Interval
 }
 
-// NewIndexer returns one that does nothing before format 7.
-func NewIndexer(executor partition.Executor, gate *format.Gate, log *slog.Logger) *Indexer {
-	return &Indexer{catalog.New(catalog.Containers, executor), executor, gate, log, make(chan indexHint, 1)}
+// NewIndexer returns one that has yet to be run.
+func NewIndexer(executor partition.Executor, log *slog.Logger) *Indexer {
+	return &Indexer{catalog.New(catalog.Containers, executor), executor, log, make(chan indexHint, 1)}
 }
 
 // Notice is shown each search as it ends. It never waits, and may be called on nil.
@@ -120,9 +118,6 @@ func paced(ctx context.Context, step func() error) (err error) {
 
 // tend takes a turn at an account, if it can have one. That finishes every build, and then collects for a while.
 func (x *Indexer) tend(ctx context.Context, account string, action turnAction) error {
-	if !x.format.Finalized() {
-		return nil
-	}
 	if some, _, err := x.catalog.List(ctx, account, "", "", 1); len(some) == 0 {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 )
 
@@ -88,7 +87,7 @@ type expired struct {
 
 func (e *expired) delete(ctx context.Context) error {
 	command := deleteCommand
-	if e.Version == 0 && e.Container.Format.AtLeast(format.V8) {
+	if e.Version == 0 {
 		command = deleteIdleCommand
 	}
 	return e.call(ctx, command, &Deletion{Conditions: Conditions{IfMatch: string(e.modified.AppendETag(nil))}}, nil, &deleted{})

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -30,8 +29,8 @@ type Movable struct {
 	committed int    // How many of the pieces.
 	staging   []byte // It changes whenever the uncommitted blocks do.
 
-	StagedAt Ticks  // The run time at which the latest of those was put. It is zero before format 8.
-	CameBy   string // The delivery in the blob's own Origin, which does not move. It is empty before format 8.
+	StagedAt Ticks  // The run time at which the latest of those was put.
+	CameBy   string // The delivery in the blob's own Origin, which does not move.
 	Next     *Place // Where the next part starts, or nil if there is none.
 }
 
@@ -80,12 +79,12 @@ func (m *Movable) DropPieces() error {
 // Delivery is a digest of both a blob's names and of its state, with its uncommitted blocks.
 // A blob that has it in its Origin was made of just that, so a rename that finds it there has only to delete the source.
 type Delivery struct {
-	Digest string // In the form that the cluster's format has.
-	other  string // In the other, since a rename may outlast an upgrade.
+	Digest  string
+	format7 string // As a rename stored it that began at format 7 or earlier.
 }
 
 // Is reports whether a digest is that delivery's.
-func (d Delivery) Is(digest string) bool { return digest == d.Digest || digest == d.other }
+func (d Delivery) Is(digest string) bool { return digest == d.Digest || digest == d.format7 }
 
 // DeliveryTo is the same for every part. The displacement is that of the rename's record, if a restore has stored that.
 func (m *Movable) DeliveryTo(from, to Ref, d Displacement) Delivery {
@@ -104,15 +103,12 @@ func (m *Movable) DeliveryTo(from, to Ref, d Displacement) Delivery {
 	p.Immutability.ends.shift(-d.Shift)
 	format7 := digest(cmp.Or(d.Source, from.Container.Name), cmp.Or(d.Destination, to.Container.Name))
 
-	// Format 8 leaves out what a restore may change.
+	// The digest leaves out what a restore may change.
 	p.modifiedOffset, p.Immutability.ends = 0, 0
-	if from.Container.Format.AtLeast(format.V8) {
-		return Delivery{digest("", ""), format7}
-	}
-	return Delivery{format7, digest("", "")}
+	return Delivery{digest("", ""), format7}
 }
 
-// Delivering returns a Ref whose Put gives the new blob's Origin that delivery. It has no effect before format 7.
+// Delivering returns a Ref whose Put gives the new blob's Origin that delivery.
 func (r Ref) Delivering(delivery string) Ref {
 	r.delivery = delivery
 	return r
@@ -157,9 +153,6 @@ func (r Ref) Movable(ctx context.Context, options MoveOptions) (*Movable, error)
 }
 
 func (r Ref) askMovable(ctx context.Context, options *MoveOptions) (*Movable, error) {
-	if !r.Container.Format.Finalized() {
-		return r.askMovableWhole(ctx, options.Conditions)
-	}
 	nameBytes := len(keys.AppendEscaped(nil, options.To.Name))
 	args := &movableArgs{options.Conditions, options.From, min(maxPartPieces, maxPartBytes/(nameBytes+pieceRowBytes))}
 	m := new(Movable)
@@ -197,16 +190,14 @@ func movable(b *rows, a *movableArgs) (m Movable, err error) {
 	}
 	m.Status, m.Pieces, m.staging = Status{h.Properties, b.run}, withoutCleared(pieces), encode(&s)
 	m.committed, m.Origin.Delivery, m.NoFile = len(m.Pieces), "", false
-	if b.tx.Format().AtLeast(format.V8) {
-		m.CameBy = h.Origin.Delivery
-	}
+	m.CameBy = h.Origin.Delivery
 	if reached < h.Size {
 		m.Next = &Place{offset: reached}
 	} else if err := b.stages.addStaged(&m, s, a); err != nil {
 		return m, err
 	}
 	m.Extents = b.tx.Locate(spansOf(m.Pieces))
-	if s.blocks > 0 && b.tx.Format().AtLeast(format.V8) {
+	if s.blocks > 0 {
 		var row partition.Row
 		row, _, err = b.tx.Get(b.key(stageRow))
 		m.StagedAt = TicksOf(row.ExpiresAt.Add(-stageLife))

@@ -42,7 +42,7 @@ func NewPacker(log *slog.Logger) *Packer { return &Packer{log, make(chan packJob
 
 // Notice is shown each append that has succeeded. It never waits, and may be called on nil.
 func (p *Packer) Notice(r Ref, appended Receipt) {
-	if p == nil || appended.Blocks%packEvery != 0 || !r.Container.Format.Finalized() {
+	if p == nil || appended.Blocks%packEvery != 0 {
 		return
 	}
 	in := Container{Catalog: r.Container.Catalog, Account: strings.Clone(r.Container.Account), Name: strings.Clone(r.Container.Name)}

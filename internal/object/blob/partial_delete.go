@@ -10,7 +10,7 @@ import (
 // partialDeleteLife is far longer than any SDK goes on retrying.
 const partialDeleteLife = 24 * time.Hour
 
-// PartialDelete is the note that a recursive delete of a directory has begun, and has not ended. It needs format 8.
+// PartialDelete is the note that a recursive delete of a directory has begun, and has not ended.
 type PartialDelete struct {
 	Directory Ref
 	Created   Ticks // Of the directory's blob, or zero if it has none. A later directory of that name has another.

@@ -160,7 +160,7 @@ type Properties struct {
 	Sealed   bool  // Of an append blob.
 	Sequence int64 // Of a page blob.
 
-	// NoFile is set on a block blob that the Blob API has made, if it could pass for one of the Data Lake API's. It needs format 8.
+	// NoFile is set on a block blob that the Blob API has made, if it could pass for one of the Data Lake API's.
 	NoFile bool
 
 	// File is set on one that the Data Lake API has created or flushed, here or where it was imported from. It needs format 8, and NoFile overrides it.

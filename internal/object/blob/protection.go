@@ -91,7 +91,7 @@ func (b *rows) branch(h *head) error {
 	}
 	version := b.keepVersion(*h)
 	h.Version = b.newVersion()
-	if b.trailer.present && h.Type != PageBlob { // A page blob's segments are rewritten in place.
+	if h.Type != PageBlob { // A page blob's segments are rewritten in place.
 		b.layouts.share(&h.layout, version)
 		return nil
 	}

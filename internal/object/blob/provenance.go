@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"strake/internal/base"
-	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 )
@@ -87,14 +86,14 @@ func (p *Properties) Imported() (from Provenance, ok bool) {
 	return from, true
 }
 
-// takeFromImport makes a blob that an import has not completed the clients', once one writes to it. Before format 8, an import's own writes do not tell.
+// takeFromImport makes a blob that an import has not completed the clients', once one writes to it.
 func takeFromImport(b *rows, p *Properties) {
-	if p.Origin.Delivery == importedMark && b.trailer.delivery != importedMark && b.tx.Format().AtLeast(format.V8) {
+	if p.Origin.Delivery == importedMark && b.trailer.delivery != importedMark {
 		p.Origin.Delivery = ""
 	}
 }
 
-// Importing returns a Ref whose writes make a blob for CompleteImport. It must not be used before format 7.
+// Importing returns a Ref whose writes make a blob for CompleteImport.
 func (r Ref) Importing() Ref { return r.Delivering(importedMark) }
 
 // Completion is what an import says of a blob once it has written all of it.
@@ -107,7 +106,7 @@ type Completion struct {
 	AsSnapshot bool
 	Metadata   []byte
 
-	File bool // The original answers to its name with a slash before it. This needs format 8.
+	File bool // The original answers to its name with a slash before it.
 }
 
 // The bits of a Completion's flags.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 )
 
@@ -62,7 +61,7 @@ func put(b *rows, a *Creation) (_ Receipt, err error) {
 
 // marksAsNoFile reports whether a blob that the Blob API is making needs Properties.NoFile. A file is created empty.
 func (b *rowStore) marksAsNoFile(p *Properties) bool {
-	return p.Type == BlockBlob && p.Size == 0 && b.tx.Format().AtLeast(format.V8)
+	return p.Type == BlockBlob && p.Size == 0
 }
 
 // Sweep says what deleting a blob does about its snapshots.

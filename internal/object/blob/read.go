@@ -74,7 +74,7 @@ func (t *Content) code(c *codec) {
 	list(c, &t.Extents, codeExtent)
 }
 
-// codedKind is added to the kind of an extent whose Coding follows. No cluster at format 6 has one.
+// codedKind is added to the kind of an extent whose Coding follows.
 const codedKind stream.Kind = 1 << 6
 
 func codeNode(m *rpc.Node, c *codec) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strconv"
 
-	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/rpc"
@@ -120,7 +119,7 @@ const CannotShare = "CopySourceCannotBeShared"
 
 // Two refusals have a detail, which belongs in a header of the response.
 const (
-	NotModified  = "NotModified"  // The blob's ETag, and from format 8 a space and any Cache-Control.
+	NotModified  = "NotModified"  // The blob's ETag, and a space and any Cache-Control.
 	InvalidRange = "InvalidRange" // The blob's size.
 )
 
@@ -133,8 +132,8 @@ func invalidRange(size int64) error {
 }
 
 // withCacheControl completes a refusal with NotModified, and returns any other outcome as it is.
-func withCacheControl(err error, value string, gate *format.Gate) error {
-	if refusal, refused := err.(*partition.Refusal); refused && refusal.Code == NotModified && value != "" && gate.AtLeast(format.V8) {
+func withCacheControl(err error, value string) error {
+	if refusal, refused := err.(*partition.Refusal); refused && refusal.Code == NotModified && value != "" {
 		return &partition.Refusal{Code: NotModified, Detail: refusal.Detail + " " + value}
 	}
 	return err

@@ -10,7 +10,7 @@ import (
 	"strake/internal/partition/keys"
 )
 
-// A backup holds the records of the renames that are under way, so that front-ends finish those after its restore too. That needs format 8.
+// A backup holds the records of the renames that are under way, so that front-ends finish those after its restore too.
 
 // EndedRenames is the name under which partition.Moves tells when a record of one of an account's directories was last removed.
 func EndedRenames(account string) string { return account + "$ended" }

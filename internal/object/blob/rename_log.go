@@ -21,7 +21,7 @@ const (
 	// it. It is longer than an intent lock's life, so the locks of one that has died have lapsed.
 	RenameGrace = intentLockLife + 2*time.Second
 
-	// MaxReplaced bounds a record's Replaces, and so keeps its row under 200 KiB. From format 8 on, any more go into records of the kind MoreReplaced.
+	// MaxReplaced bounds a record's Replaces, and so keeps its row under 200 KiB. Any more go into records of the kind MoreReplaced.
 	MaxReplaced = 20_000
 
 	// These bound one command's share of a scan.
@@ -43,7 +43,6 @@ type Rename struct {
 	Replaces   []uint64 `cbor:"Replaces"`   // The Fingerprint of each file that may be replaced, in order.
 	Clashes    bool     `cbor:"Clashes"`    // A name beneath the source is both a file and a prefix.
 
-	// These need format 8.
 	Displaced Displacement `cbor:"Displaced"`
 	Suspended bool         `cbor:"Suspended"` // It has been at some time, and no request has been at work on it since.
 }
@@ -125,7 +124,7 @@ func (l *loggedRename) postpone(tx partition.Tx, key []byte) {
 
 func (l *loggedRename) isDue(tx partition.Tx) bool { return l.due <= TicksOf(tx.RunTime()) }
 
-// RenameLog keeps the records of the renames that are under way. It must not be used before format 7.
+// RenameLog keeps the records of the renames that are under way.
 type RenameLog struct{ Executor partition.Executor }
 
 // RenameKeys are those of all the records.
@@ -157,7 +156,7 @@ var putRenameCommand = &partition.Command{Op: 0x78, Name: "rename.put", Effect: 
 		return nil, nil
 	}}
 
-// Get returns a record, or nil if there is none. Only one of the kind MoreReplaced comes with its Replaces. It must not be used before format 8.
+// Get returns a record, or nil if there is none. Only one of the kind MoreReplaced comes with its Replaces.
 func (l RenameLog) Get(ctx context.Context, id string) (*Rename, error) {
 	reply, err := l.Executor.Execute(ctx, getRenameCommand, partition.Request{Key: renameKey(id)})
 	if err != nil || len(reply) == 0 {
@@ -184,7 +183,7 @@ var getRenameCommand = &partition.Command{Op: 0xcb, Name: "rename.get", Effect: 
 		return encode(&l.Rename), nil
 	}}
 
-// Suspend sets Suspended in a record, if there is one. The caller must have locked the source. It needs format 8.
+// Suspend sets Suspended in a record, if there is one. The caller must have locked the source.
 func (l RenameLog) Suspend(ctx context.Context, id string) error {
 	_, err := l.Executor.Execute(ctx, suspendRenameCommand, partition.Request{Key: renameKey(id)})
 	return err

@@ -43,7 +43,7 @@ func (r *Rename) failedPut(err error) error {
 	return err
 }
 
-// Complete adds the Replaces of any further records to one that has been taken. It must not be used before format 8.
+// Complete adds the Replaces of any further records to one that has been taken.
 func (l RenameLog) Complete(ctx context.Context, r *Rename) error {
 	for number := 1; len(r.Replaces) == number*MaxReplaced; number++ {
 		part, err := l.Get(ctx, r.partID(number))

@@ -91,7 +91,6 @@ func (a *RetentionChange) applyTo(old ContainerPolicy) (ContainerPolicy, error) 
 }
 
 // Retain changes the container's retention. Once it has succeeded that is in force, also for writes that are under way.
-// It must not be used before format 7.
 func (t Container) Retain(ctx context.Context, change RetentionChange) (ContainerPolicy, error) {
 	if t.Name == FeedContainer {
 		return ContainerPolicy{}, errFeedIsRewritten

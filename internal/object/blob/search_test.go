@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/catalog"
 	"strake/internal/object/tagindex"
@@ -26,15 +25,24 @@ type tagged struct {
 	Container
 }
 
-func newTagged(t *testing.T, gate *format.Gate) tagged {
+func newTagged(t *testing.T) tagged {
 	f := newFixture(t)
 	c := f.ref.Container
-	c.Name, c.Format = "tagged", gate
+	c.Name = "tagged"
 	f.ok(c.Create(t.Context(), nil, access.Private))
 	return tagged{f, c}
 }
 
-func newUnindexed(t *testing.T) tagged { return newTagged(t, format.NewGate(format.Oldest)) }
+// newUnindexed returns a container as format 6 made it, or as a restore does.
+func newUnindexed(t *testing.T) tagged {
+	f := newFixture(t)
+	c := f.ref.Container
+	c.Name = "tagged"
+	entry := catalog.Entry{Name: c.Name}
+	new(ContainerStatus).store(&entry)
+	f.ok(c.Catalog.Create(t.Context(), c.Account, entry))
+	return tagged{f, c}
+}
 
 func tagsOf(pairs ...string) (tags []Tag) {
 	for pair := range slices.Chunk(pairs, 2) {
@@ -83,7 +91,7 @@ func (f tagged) scan(where string) (names []string) {
 	return names
 }
 
-func (f tagged) indexer() *Indexer { return NewIndexer(f.store, nil, slog.New(slog.DiscardHandler)) }
+func (f tagged) indexer() *Indexer { return NewIndexer(f.store, slog.New(slog.DiscardHandler)) }
 
 func (f tagged) tend() { f.ok(nil, f.indexer().tend(f.Context(), f.Account, takeNow)) }
 
@@ -122,7 +130,7 @@ func (f tagged) interrupting(number int, work, other func()) bool {
 func TestASearchFindsWhatAScanDoes(t *testing.T) {
 	values, operators := []string{"", " ", "a", "a ", "a.", "aa", "b"}, []string{"=", "=", "<", "<=", ">", ">="}
 	for seed := range uint64(4) {
-		random, f := rand.New(rand.NewPCG(seed, 0)), newTagged(t, nil)
+		random, f := rand.New(rand.NewPCG(seed, 0)), newTagged(t)
 		f.Protection = Protection{KeepBlobs: time.Hour, Versioning: seed%4 == 0}
 		pick := func(from []string) string { return from[random.IntN(len(from))] }
 		padding := strings.Repeat("x", int(seed%2)*1000) // Long names fill a lookup.
@@ -162,7 +170,7 @@ func TestASearchFindsWhatAScanDoes(t *testing.T) {
 
 func TestASearchReadsLittleOfWhatDoesNotMatch(t *testing.T) {
 	const blobs = 6000
-	f := newTagged(t, nil)
+	f := newTagged(t)
 	for i := range blobs {
 		f.tag(fmt.Sprintf("%05d", i), "kind", "scan", "number", fmt.Sprintf("%05d", i))
 	}
@@ -181,7 +189,7 @@ func TestASearchReadsLittleOfWhatDoesNotMatch(t *testing.T) {
 }
 
 func TestDeadEntriesGoAndSoDoThoseOfADeletedContainer(t *testing.T) {
-	f := newTagged(t, nil)
+	f := newTagged(t)
 	for _, name := range []string{"kept", "deleted", "retagged", "overwritten"} {
 		f.tag(name, "a", "1")
 	}
@@ -212,7 +220,7 @@ func TestACollectionRacesAWriteAndLosesNoEntry(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for step, more := 1, true; more; step++ {
-				f := newTagged(t, nil)
+				f := newTagged(t)
 				f.tag("blob", "a", "1")
 				f.tag("blob")
 				work, other := order(f, func() { f.tag("blob", "a", "1") })
@@ -226,7 +234,7 @@ func TestACollectionRacesAWriteAndLosesNoEntry(t *testing.T) {
 }
 
 func TestAnEntryIsDeadOnlyOnceItsBlobsOwnerHasPassedTheDeadline(t *testing.T) {
-	f := newTagged(t, nil)
+	f := newTagged(t)
 	f.tag("blob", "a", "1")
 	f.tag("blob")
 	f.store.Advance(tagindex.WriteWindow)
@@ -244,7 +252,7 @@ func TestAnEntryIsDeadOnlyOnceItsBlobsOwnerHasPassedTheDeadline(t *testing.T) {
 func TestASearchFindsABlobWhoseValueMovesBehindIt(t *testing.T) {
 	for _, stall := range []time.Duration{0, time.Hour} {
 		for step, more := 1, true; more; step++ {
-			f := newTagged(t, nil)
+			f := newTagged(t)
 			f.store.Split(append(catalog.IndexPrefix(f.prefix()), tagindex.NewEntry("a", "5", nil)...))
 			for _, boundary := range "abcdefgh" { // The scan is slow to come to the blob.
 				f.store.Split(append(f.prefix(), byte(boundary)))
@@ -273,7 +281,7 @@ func TestABuildMissesNoWriteThatRacesIt(t *testing.T) {
 				f.tag("m", "a", "1")
 				f.tag("z", "a", "1")
 				if f.entries() != 0 {
-					t.Fatal("format 6 has entries")
+					t.Fatal("a container without an index has entries")
 				}
 				work, other := order(func() { f.tag("b", "a", "1") }, f.tend)
 				if more = f.interrupting(step, work, other); more {
@@ -302,7 +310,7 @@ func TestABuildCountsOnlyForTheContainerThatItRead(t *testing.T) {
 }
 
 func TestAnIndexIsBuiltAgainAfterAForcedRecovery(t *testing.T) {
-	f := newTagged(t, nil)
+	f := newTagged(t)
 	f.tag("blob", "a", "1")
 	f.store.LeastVersion.Store(1 << 32)
 	lose := func(key []byte, row partition.Row, _ time.Duration) ([]byte, partition.Row, error) {
@@ -346,7 +354,7 @@ func TestAnInterruptedBuildGoesOnWhereItWas(t *testing.T) {
 }
 
 func TestAWriteWhoseEntriesAreInDoubtIsNotApplied(t *testing.T) {
-	f := newTagged(t, nil)
+	f := newTagged(t)
 	f.store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
 		if command.Name == "tags.add" {
 			return nil, rpc.Errorf(rpc.Unknown, "no answer")
@@ -362,16 +370,12 @@ func TestAWriteWhoseEntriesAreInDoubtIsNotApplied(t *testing.T) {
 func TestAnIndexerWorksUnaskedAndSoonerForASearch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newUnindexed(t)
-		x := NewIndexer(f.store, f.Format, slog.New(slog.DiscardHandler))
+		x := NewIndexer(f.store, slog.New(slog.DiscardHandler))
 		go x.Run(t.Context(), func() []string { return []string{f.Account} })
 		for i := range 2 * minExcess {
 			f.tag(fmt.Sprint(i), "a", "1")
 		}
-		if time.Sleep(3 * indexerInterval / 2); f.entries() != 0 {
-			t.Fatal("an index was built before finalize")
-		}
-		f.Format.Finalize()
-		if time.Sleep(indexerInterval); f.entries() != 2*minExcess {
+		if time.Sleep(3 * indexerInterval / 2); f.entries() != 2*minExcess {
 			t.Fatalf("the index has %d entries", f.entries())
 		}
 		for i := range 2 * minExcess {
@@ -395,7 +399,7 @@ func TestATurnIsStoredAsItWas(t *testing.T) {
 }
 
 func TestASearchAtASecondaryFindsABlobWhoseEntryHasYetToArrive(t *testing.T) {
-	f := newTagged(t, nil)
+	f := newTagged(t)
 	f.tag("note", "state", "late")
 	f.ok(nil, f.store.Rewrite(0, func(key []byte, row partition.Row, _ time.Duration) ([]byte, partition.Row, error) {
 		if tagindex.IsEntry(key) {

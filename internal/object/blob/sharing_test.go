@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/test/must"
 )
 
@@ -41,7 +40,6 @@ func TestWhatVersionedFlushesStoreGrowsAsTheyDo(t *testing.T) {
 	}
 }
 
-// Some writes come from a front-end of format 6, which copies where the others share.
 func TestVersionsThatShareSegmentsKeepTheirBytesAndLeaveNone(t *testing.T) {
 	for seed := range uint64(30) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
@@ -49,7 +47,6 @@ func TestVersionsThatShareSegmentsKeepTheirBytesAndLeaveNone(t *testing.T) {
 		current := ""
 		versions := map[Ticks]string{f.write(current).Version: current}
 		for step := range 40 {
-			f.ref.Container.Format = []*format.Gate{format.NewGate(format.Oldest), nil, nil, nil, nil, nil}[random.IntN(6)]
 			previous := slices.DeleteFunc(f.entries(), func(e Entry) bool { return e.Superseded == 0 })
 			switch choice := random.IntN(10); {
 			case choice < 3 && len(previous) > 0:

@@ -6,14 +6,13 @@ import (
 	"errors"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 )
 
-// A delete is one command, however many snapshots it takes. If it cannot rewrite all their rows, it leaves a pendingSweep, which needs
-// format 8. Whatever reads a snapshot heeds that row, and whatever would undelete or purge one waits until it has gone.
+// A delete is one command, however many snapshots it takes. If it cannot rewrite all their rows, it leaves a pendingSweep.
+// Whatever reads a snapshot heeds that row, and whatever would undelete or purge one waits until it has gone.
 // The rows are then rewritten in steps, by the front-end or else by the collector, and no client can tell how far that has got.
 
 // sweepGrace is how long the collector leaves a pendingSweep to the front-end.
@@ -75,7 +74,7 @@ func (b *rows) sweepSnapshots(sweep Sweep) (pending bool, _ error) {
 		if sweep == BlobAlone {
 			return false, errSnapshots
 		}
-		pending = b.written >= partition.MaxStepBytes && b.tx.Format().AtLeast(format.V8)
+		pending = b.written >= partition.MaxStepBytes
 		if pending && !b.trailer.policy.Guarded { // None of the others can be protected.
 			break
 		}

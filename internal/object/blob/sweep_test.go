@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/test/must"
@@ -137,15 +136,6 @@ func TestAPendingSweepTakesNoSnapshotThatWasSoftDeletedBefore(t *testing.T) {
 	f.ok(nil, f.ref.Undelete(t.Context()))
 	f.collectAfter(sweepGrace)
 	f.expectHistory("snapshot4")
-}
-
-func TestBeforeFormat8ADeleteOfManySnapshotsIsRefusedWhole(t *testing.T) {
-	f, _ := withManySnapshots(t)
-	f.store.Format = format.NewGate(format.V7)
-	f.refused(f.ref.Delete(t.Context(), &Deletion{Sweep: WithSnapshots}), errTooFragmented)
-	if live := f.liveHeads(); live != manySnapshots+1 {
-		t.Errorf("%d heads are left", live)
-	}
 }
 
 func TestARestoreMovesOnlyTheTimerOfAPendingSweep(t *testing.T) {
