@@ -534,7 +534,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that was restored in parts brought back a deleted file after a step of the calendar. | fixed |
 | [promotion-ends-rename](promotion-ends-rename.md) | A promotion of the secondary left a rename unfinished. | fixed |
 | [file-loses-alias](file-loses-alias.md) | A Data Lake path no longer answered to `/NAME` after an import, or with an MD5. | fixed |
-| [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` can take a plain blob `a` from before format 8. | **open** |
+| [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` could take a plain blob `a` from before format 8. | fixed |
 | [json-delete-misrouted](json-delete-misrouted.md) | At a path-style address, a delete by JavaScript's Blob SDK removed the blob and then threw. | fixed |
 | [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) | A range stayed closed for over 20 s after it had left an owner whose link was very narrow. | fixed |
 | [narrow-owner-stays](narrow-owner-stays.md) | A range can take no write for over 10 s before it leaves an owner whose link is very narrow. | **open** |

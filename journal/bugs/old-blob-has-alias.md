@@ -1,4 +1,4 @@
-# old-blob-has-alias: requests for `/a` can take a plain blob `a` from before format 8
+# old-blob-has-alias: requests for `/a` could take a plain blob `a` from before format 8
 
 ## How it showed
 
@@ -10,13 +10,24 @@ Before format 8, a blob does not say which API has written it. An empty blob wit
 
 ## Fix
 
-It is open, and the rows do not hold what a fix would need. Taking all such blobs for plain ones would give JavaScript's SDK a 404 for every empty file and directory that it has made under `/`.
-Blobs that are written from format 8 on are told apart [both ways](file-loses-alias.md).
+Only a blob that has the mark `File` answers to another name, and the guess from its size, its MD5 and its blocks is deleted. The Data Lake API sets the mark when it creates or flushes a path, and now also when it renames a file, which used to get its other name by the guess.
+
+`NoFile` only served to override the guess. It is not written from format 9 on. Until then it is, because a front-end of format 8 still guesses. It is read for good, because format 8 left `File` on a copy of a file, and overrode that with `NoFile`.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Leave it open, as was first decided, to spare JavaScript's SDK a 404 for the old paths that it has made under `/`. | That 404 is true, and loses nothing. Reading or changing another blob is a wrong answer. |
+| Mark old files in a migration. | Their rows lack the fact, so it would only store the guess. |
+| Tell the Data Lake SDK by its `User-Agent`. | Three versions of JavaScript's were tried, and all read under the Blob SDK's name. |
+| Go by `File` alone. | Every copy of a file that format 8 has made would gain another name. |
+| Fold `NoFile` into `File` when a row is decoded. | A rename's digest covers those bits, so one that was interrupted before the upgrade would no longer know its copy. |
 
 ## Tests
 
-`TestNoPlainBlobFromBeforeFormat8AnswersToAnotherName`, which is expected to fail.
+`TestABlobWithoutTheMarkAnswersToNoOtherNameUntilItIsFlushed` and `TestNoFileIsStoredOnlyWhileFrontendsOfFormat8MayNeedIt`, in `internal/frontend/datalake`.
 
 ## Cost
 
-None.
+A file or a directory from before format 8 gets 404 for `/a` in the Blob API, and a file until it is flushed. Either can always be read as `a`.

@@ -27,17 +27,11 @@ func (c *call) followAlias() error {
 		return err
 	}
 	status, err := trimmed.Stat(c.r.Context(), 0, blob.Conditions{})
-	if err == nil && HasAlias(&status.Properties) {
+	if err == nil && status.IsFile() {
 		c.ref = trimmed
 	}
 	if rest.CodeOf(err) == "BlobNotFound" {
 		return nil
 	}
 	return err
-}
-
-// HasAlias reports whether the Data Lake API has written a blob. One from before format 8 does not say,
-// and counts if it has been flushed to, or is as that API creates one. Put Blob always stores an MD5.
-func HasAlias(p *blob.Properties) bool {
-	return p.Type == blob.BlockBlob && !p.NoFile && (p.File || p.Blocks > 0 || p.Size == 0 && len(p.ContentMD5) == 0)
 }

@@ -64,13 +64,12 @@ type copyWishes struct {
 	copiesTags bool
 	sums       checksums
 	origin     string
-	noFile     bool // As in blob.Properties.
 }
 
 func (in *parser) copyWishes() *copyWishes {
 	return &copyWishes{
 		in.writeConditions(), in.attributes(blob.Headers{}), in.choice("x-ms-seal-blob", "true", "false"), in.copiesTags(),
-		in.checksums("x-ms-source-content-md5", "x-ms-source-content-crc64"), withoutSignature(in.r.Header(sourceHeader)), true,
+		in.checksums("x-ms-source-content-md5", "x-ms-source-content-crc64"), withoutSignature(in.r.Header(sourceHeader)),
 	}
 }
 
@@ -91,7 +90,6 @@ func (w *copyWishes) applyTo(p blob.Properties) (blob.Properties, error) {
 	if w.seal != "" && p.Type == blob.AppendBlob {
 		p.Sealed = w.seal == "true"
 	}
-	p.NoFile = p.NoFile || w.noFile && p.Type == blob.BlockBlob
 	p.Tier, p.Origin = w.chosen.Tier, blob.Origin{ID: uuid.NewString(), Source: w.origin}
 	return p, nil
 }
@@ -110,7 +108,6 @@ func (c *call) attemptCopy(copier *Copier) error {
 	if err != nil {
 		return err
 	}
-	wishes.noFile = !s.isAt(c.ref) // A file that is restored from its own history stays one.
 	content, err := s.locate(c.r.Context())
 	if err != nil {
 		return err
@@ -122,6 +119,7 @@ func (c *call) attemptCopy(copier *Copier) error {
 	if err != nil {
 		return err
 	}
+	p.MarkAsFile(p.IsFile() && s.isAt(c.ref), c.Format) // A file that is restored from its own history stays one.
 	if err := c.verifySource(content, &wishes.sums); err != nil {
 		return err
 	}

@@ -193,6 +193,7 @@ func (o *outsideSource) copyWhole(wishes *copyWishes) error {
 	case p.Type == blob.PageBlob && source.length%blob.PageBytes != 0:
 		return badSource("It is a page blob, but not of whole pages.")
 	}
+	p.MarkAsFile(false, o.Format)
 	parts, parted, err := o.partsOf(source)
 	if err != nil {
 		return sourceFailure(err)

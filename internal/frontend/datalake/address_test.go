@@ -1,13 +1,12 @@
 package datalake
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 
 	"strake/internal/format"
 	"strake/internal/object/access"
-	"strake/test/known"
+	"strake/internal/object/blob"
 	"strake/test/must"
 )
 
@@ -132,21 +131,42 @@ func TestAnEmptyFileThatIsGivenAnMD5KeepsItsOtherName(t *testing.T) {
 	})
 }
 
-func TestNoPlainBlobFromBeforeFormat8AnswersToAnotherName(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.store.Format = format.NewGate(format.V7)
-		w.expect(http.StatusCreated, "PUT list?comp=blocklist", "<BlockList></BlockList>")
-		w.expect(http.StatusCreated, "PUT file?resource=file", "")
-		w.store.Format.Hear(format.V8)
-		w.expect(http.StatusOK, "GET /file", "")
-		var symptom error
-		switch status := w.send("GET /list", "").status; status {
-		case http.StatusOK:
-			symptom = errors.New("an empty block list can be read as /list")
-		case http.StatusNotFound:
-		default:
-			w.Errorf("it gets %d", status)
-		}
-		known.Bug(w, "old-blob-has-alias", symptom)
-	})
+// Before format 8 no blob said which API had written it.
+func TestABlobWithoutTheMarkAnswersToNoOtherNameUntilItIsFlushed(t *testing.T) {
+	for name, p := range map[string]blob.Properties{
+		"an empty block list":            {},
+		"a copy of a flushed file":       {Blocks: 1},
+		"such a copy that format 8 made": {Blocks: 1, File: true, NoFile: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				p.Type = blob.BlockBlob
+				must.Get(blob.Ref{Container: w.lake, Name: "a"}.Copy(w.Context(), p, nil, blob.Conditions{}))
+				w.expect(http.StatusNotFound, "GET /a", "")
+				w.expect(http.StatusNotFound, "PUT /a?comp=metadata", "")
+				w.expect(http.StatusOK, "GET a", "")
+				w.expect(http.StatusOK, "PATCH /a?action=flush&position=0", "")
+				w.expect(http.StatusOK, "GET /a", "")
+			})
+		})
+	}
+}
+
+func TestNoFileIsStoredOnlyWhileFrontendsOfFormat8MayNeedIt(t *testing.T) {
+	for _, version := range []format.Version{format.V8, format.V9} {
+		gate := format.NewGate(version)
+		inWorldAt(t, gate, func(w *world) {
+			w.store.Format = gate
+			w.expect(http.StatusCreated, "PUT file?resource=file", "")
+			w.expect(http.StatusAccepted, "PATCH file?action=append&position=0&flush=true", "x")
+			w.expect(http.StatusCreated, "PUT empty", "", "x-ms-blob-type", "BlockBlob")
+			w.expect(http.StatusCreated, "PUT list?comp=blocklist", "<BlockList></BlockList>")
+			w.expect(http.StatusAccepted, "PUT copy", "", "x-ms-copy-source", "http://localhost/"+w.lake.Account+"/lake/file")
+			for _, name := range []string{"empty", "list", "copy"} {
+				if got := must.Get(lookUp(w.Context(), blob.Ref{Container: w.lake, Name: name})); got.File || got.NoFile != (version == format.V8) {
+					w.Errorf("at format %d, %s has File %t and NoFile %t", version, name, got.File, got.NoFile)
+				}
+			}
+		})
+	}
 }

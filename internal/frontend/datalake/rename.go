@@ -151,6 +151,7 @@ func (n *renaming) moveFile(source *intentLock, existing found) error {
 		if _, err := n.relabel(&m.Properties); err != nil {
 			return err
 		}
+		m.MarkAsFile(true, n.blobs.Format)
 		if err := n.record(source, blob.FileRename); err != nil {
 			return err
 		}

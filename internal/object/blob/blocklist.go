@@ -73,7 +73,7 @@ func (b *rows) commitBlocks(old *head, a *putBlockListArgs, committed, staged []
 	}
 	b.creation = "PutBlockList"
 	p := Properties{Attributes: a.attributes, Type: BlockBlob, Size: sizeOf(pieces), Origin: Origin{Delivery: b.trailer.delivery}}
-	p.NoFile = b.marksAsNoFile(&p)
+	p.MarkAsFile(false, b.tx.Format())
 	return b.replace(old, p, pieces)
 }
 

@@ -89,8 +89,8 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 		}
 	}
 	b.layouts.setTail(&h.layout, h.tail)
-	h.Size, h.Headers, h.NoFile = a.Length, a.Headers.over(h.Headers), false
-	h.File = true
+	h.Size, h.Headers = a.Length, a.Headers.over(h.Headers)
+	h.MarkAsFile(true, b.tx.Format())
 	h.Origin.forgetCopy()
 	if a.Retain && used < s.blocks {
 		err = b.stages.unstage(s, staged[:used], a.Length)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/base"
+	"strake/internal/format"
 )
 
 // Ticks is a time in units of 100 ns since 1970. Zero stands for none.
@@ -160,17 +161,24 @@ type Properties struct {
 	Sealed   bool  // Of an append blob.
 	Sequence int64 // Of a page blob.
 
-	// NoFile is set on a block blob that the Blob API has made, if it could pass for one of the Data Lake API's.
-	NoFile bool
-
-	// File is set on one that the Data Lake API has created or flushed, here or where it was imported from. It needs format 8, and NoFile overrides it.
-	File bool
+	// File is set on a block blob that the Data Lake API has created, flushed or renamed, here or where it was imported from.
+	// No blob from before format 8 has it. Format 8 left it on a copy of a file, and overrode it with NoFile.
+	File, NoFile bool
 
 	// modifiedOffset is how far Modified is ahead of the run time from which the blob's age counts.
 	modifiedOffset Ticks
 
 	// relabelledAfter is how long after that its tags or its tier last changed, or it was undeleted, from format 8.
 	relabelledAfter Ticks
+}
+
+// IsFile reports whether the blob is marked as one that the Data Lake API has written.
+func (p *Properties) IsFile() bool { return p.File && !p.NoFile }
+
+// MarkAsFile sets or clears that mark. A front-end of format 8 takes an empty or a flushed blob for a file unless it has NoFile.
+func (p *Properties) MarkAsFile(is bool, gate *format.Gate) {
+	p.File = is && p.Type == BlockBlob
+	p.NoFile = !is && p.Type == BlockBlob && (p.Size == 0 || p.Blocks > 0) && !gate.AtLeast(format.V9)
 }
 
 // These are set in a stored Type if modifiedOffset, Immutability or relabelledAfter follows it. Properties with none are as in format 6.

@@ -156,7 +156,7 @@ func completeImport(b *rows, a *Completion) (Receipt, error) {
 	// The fraction of a second keeps apart the ETags of two states that the original had within one second.
 	h.Modified = min(b.now, max(1, a.Modified+b.now%base.TicksPerSecond))
 	h.Created = min(h.Modified, max(1, a.Created))
-	h.NoFile, h.File = !a.File && b.marksAsNoFile(&h.Properties), a.File
+	h.MarkAsFile(a.File, b.tx.Format())
 	a.From.modified = h.Modified
 	h.Origin.Delivery = importedMark + string(encode(&a.From))
 	b.announce(PropertiesUpdated, "SetBlobProperties", h)

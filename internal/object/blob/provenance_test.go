@@ -59,7 +59,7 @@ func TestAnEmptyBlobThatWasImportedIsNoFile(t *testing.T) {
 	f := newFixture(t)
 	f.ok(f.ref.Importing().Put(t.Context(), &Creation{Type: BlockBlob}))
 	f.ok(nil, f.completeImport(0))
-	if !f.entries()[0].NoFile {
+	if f.entries()[0].IsFile() {
 		t.Error("it passes for one of the Data Lake API's")
 	}
 }

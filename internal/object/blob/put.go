@@ -53,15 +53,8 @@ func put(b *rows, a *Creation) (_ Receipt, err error) {
 	}
 	p := Properties{Attributes: a.Attributes, Type: a.Type, Size: max(a.Size, sizeOf(pieces)), Sequence: a.Sequence}
 	p.Origin.Delivery, b.creation = b.trailer.delivery, "PutBlob"
-	if b.marksAsNoFile(&p) { // Put Blob always stores an MD5, and a file is created with none. Either may change.
-		p.NoFile, p.File = len(p.ContentMD5) > 0, len(p.ContentMD5) == 0
-	}
+	p.MarkAsFile(p.Size == 0 && len(p.ContentMD5) == 0, b.tx.Format()) // Put Blob always stores an MD5, and a file is created empty, with none.
 	return b.replace(old, p, pieces)
-}
-
-// marksAsNoFile reports whether a blob that the Blob API is making needs Properties.NoFile. A file is created empty.
-func (b *rowStore) marksAsNoFile(p *Properties) bool {
-	return p.Type == BlockBlob && p.Size == 0
 }
 
 // Sweep says what deleting a blob does about its snapshots.
