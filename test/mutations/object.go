@@ -91,7 +91,7 @@ var objectMutations = []mutation{
 		one("object/blob/sharing.go", "b.retireSegments(l, needed)", "b.retireSegments(l, min(needed, 0))")},
 
 	{9, "a page blob shares its segments",
-		one("object/blob/protection.go", " && h.Type != PageBlob {", " {")},
+		one("object/blob/protection.go", "h.Type != PageBlob {", "true {")},
 
 	{19, "a transfer is committed without some of its parts",
 		one("object/blob/transfer.go", "err == nil && stored.parts != t.parts {", "false {")},
