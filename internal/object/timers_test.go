@@ -207,6 +207,15 @@ func TestClientsAreShownCalendarTimes(t *testing.T) {
 	}
 }
 
+func TestAMessageShowsTheLengthsThatItWasGivenThoughItsTimersStartLate(t *testing.T) {
+	f := newTimers(t, 0)
+	f.store.MayLag.Store(int64(400 * time.Millisecond))
+	m := must.Get(f.queues.Put(t.Context(), jobs, nil, time.Minute, time.Hour))
+	if hidden, life := m.Visible.Sub(m.Inserted), m.Expires.Sub(m.Inserted); hidden != time.Minute || life != time.Hour {
+		t.Errorf("it is shown as hidden for %v, and as living for %v", hidden, life)
+	}
+}
+
 func TestATimerOfNoLengthEndsAtOnceAfterAPause(t *testing.T) {
 	f := newTimers(t, 0)
 	f.store.MayLag.Store(int64(time.Hour))

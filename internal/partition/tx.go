@@ -46,8 +46,8 @@ type Tx interface {
 	// Skew is a tenant's, in this range.
 	Skew(tenant string) Skew
 
-	// TimerStart is the run time from which a timer that this command starts must count. It is later than RunTime
-	// if the server may have been paused. A write that has asked for it is not acknowledged if such a pause comes to light meanwhile.
+	// TimerStart is the run time from which a timer that this command starts must count. RunTime is the earliest
+	// that the time can be, and this is the latest. A write that has asked for it is not acknowledged if a pause of the server comes to light meanwhile.
 	TimerStart() time.Time
 
 	// Present is calendar time, which unlike Now goes back if an operator sets it back. Uncertainty is how

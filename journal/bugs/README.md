@@ -551,3 +551,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [lost-bytes-refuse-upload](lost-bytes-refuse-upload.md) | An upload in blocks could not replace a restored blob that had lost bytes. | fixed |
 | [small-blocks-fail-import](small-blocks-fail-import.md) | A final import failed on a blob of very many small blocks. | fixed |
 | [copy-lowers-metadata](copy-lowers-metadata.md) | A copy from outside put the names of metadata in lower case. | fixed |
+| [lagging-owner-ends-timeout](lagging-owner-ends-timeout.md) | Behind a link that was slow one way, a hidden message was delivered again early. | fixed |

@@ -35,9 +35,9 @@ var rangeMutations = []mutation{
 	{11, "timestamps go back with the calendar",
 		one("partition/server/range_clock.go", "max(wanted, m.offset-int64(run-m.run)/2)", "wanted")},
 	{11, "a paused owner starts timers from its own time",
-		one("partition/server/tx.go", "t.RunTime().Add(t.timer.lag)", "t.RunTime()")},
+		one("partition/server/tx.go", "max(run, t.timer.latest).time()", "run.time()")},
 	{11, "a timer's write is acknowledged after a pause",
-		one("partition/server/timers.go", "return t.started && ", "return false && ")},
+		one("partition/server/timers.go", "return t.latest != 0 && ", "return false && ")},
 	{11, "a range opens on an unchecked clock",
 		one("partition/server/open.go", "!wait.For(ctx, r.server.clock.checked)", "false && !wait.For(ctx, r.server.clock.checked)")},
 

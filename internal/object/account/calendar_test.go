@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"strake/internal/partition/clustertime"
 )
 
 func TestARuleThatIsSetAfterAStepOfTheCalendarKnowsEachRowsAge(t *testing.T) {
@@ -18,6 +20,14 @@ func TestARuleThatIsSetAfterAStepOfTheCalendarKnowsEachRowsAge(t *testing.T) {
 		k.expectAfter(15*time.Minute, 1)
 		k.expectAfter(time.Hour, 0)
 	})
+}
+
+func TestARowThatALaggingOwnerHasDatedLivesItsWholeAge(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	s := Snapshot{now: now, present: now}
+	if lived := now.Sub(RowRule{Age: time.Hour}.cutoff(s, "acme").Time()) - clustertime.MaxLag; lived != time.Hour {
+		t.Errorf("it may go after %v", lived)
+	}
 }
 
 func TestACalendarThatIsPutRightExpiresNoRow(t *testing.T) {

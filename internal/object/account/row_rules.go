@@ -11,6 +11,7 @@ import (
 	"strake/internal/object/catalog"
 	"strake/internal/object/table"
 	"strake/internal/object/table/entity"
+	"strake/internal/partition/clustertime"
 )
 
 // RowRule expires a table's entities.
@@ -55,7 +56,7 @@ func (r RowRule) cutoff(s Snapshot, account string) entity.Ticks {
 	now := s.runTimeOf(owner)
 	offset := s.offsetsOf(owner).leastSince(now.Add(-r.Age).UnixNano())
 	times := []time.Time{now.Add(offset), s.present, s.present.Add(s.uncertainty)}
-	return entity.TicksOf(slices.MinFunc(times, time.Time.Compare).Add(-r.Age))
+	return entity.TicksOf(slices.MinFunc(times, time.Time.Compare).Add(-r.Age - clustertime.MaxLag)) // An entity may be so much younger than its timestamp.
 }
 
 func (r RowRule) ages() []time.Duration { return []time.Duration{r.Age} }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"strake/internal/base"
 	"strake/internal/partition"
 	"strake/internal/wire"
 )
@@ -60,12 +61,23 @@ func readDelivery(r *wire.Reader) (m Message) {
 	if inserted&offsetFollows != 0 {
 		inserted, offset = inserted&^offsetFollows, readTicks(r)
 	}
-	m.Inserted, m.Expires, m.Visible = inserted.time(), expires.plus(offset).time(), inserted.time()
+	m.Inserted, m.Expires, m.Visible = inserted.time(), shownEnd(inserted, expires, offset), inserted.time()
 	if until := ticks(binary.BigEndian.Uint64(m.Receipt[:])); until != 0 {
-		m.Visible = (until + offset).time()
+		m.Visible = shownEnd(ticks(binary.BigEndian.Uint64(m.Receipt[8:])), until, offset)
 	}
 	m.Dequeues, m.Text = int64(r.Uint()), r.Bytes()
 	return m
+}
+
+// shownEnd gives the end of a timer in calendar time. Clients set timers in whole seconds, and expect
+// the two times to differ by just those. So the fraction by which the timer has started late does not show.
+func shownEnd(began, end, offset ticks) time.Time {
+	if end == never {
+		return end.time()
+	}
+	const second = ticks(base.TicksPerSecond)
+	length := end + offset - began + second/2
+	return (began + length - length%second).time()
 }
 
 func runPut(q *queue, args wire.Reader, text []byte) ([]byte, error) {

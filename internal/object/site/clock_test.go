@@ -32,6 +32,23 @@ func expectNoRangeAheadAfter(t *testing.T, outage time.Duration) {
 	})
 }
 
+func TestNoFailoverLeavesTheAccountAheadOfItsOldPrimary(t *testing.T) {
+	for _, planned := range []bool{false, true} {
+		withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+			const lead = maxClockLead - time.Millisecond // The link lets that pass.
+			w.rows[1].Advance(lead)
+			if planned {
+				must.Succeed(w, w.pair(0).FailOver(ctx))
+			} else {
+				must.Succeed(w, w.sites[1].Seize(ctx, acme))
+			}
+			if ahead := w.link(1).Skew.By + lead; ahead > 0 || ahead < -maxClockLag {
+				w.Errorf("the new primary is %s ahead of the old; planned: %t", ahead, planned)
+			}
+		})
+	}
+}
+
 func TestAPromotionAllowsForARangeThatIsAhead(t *testing.T) {
 	const lead = 20 * time.Second
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {

@@ -120,10 +120,11 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 		return err
 	}
 	link, err = s.change(ctx, name, link, func(l *account.Link) {
+		// The skew allows a little lead over the primary, and may not allow for that of a range yet. Timers would end early by both.
+		if l.State() != account.Seizing {
+			l.Skew = l.Skew.Then(l.Skew.By - lead - maxClockLead)
+		}
 		if role == partition.Alone && l.State() != account.Seizing {
-			if lead > 0 { // The skew may not allow for it yet, and timers would then end early.
-				l.Skew = l.Skew.Then(l.Skew.By - lead)
-			}
 			l.Outrank()
 			l.Part(term, true)
 		}

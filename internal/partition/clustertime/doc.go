@@ -15,12 +15,16 @@
 //  3. A term publishes no time until it has heard a majority of the machines, or the uptimes of
 //     half, and what it has decided from their word is durable.
 //  4. A machine has one vote, however many servers it runs, and counts towards the total even while it is down.
+//  5. A Follower's two bounds enclose the leader's run time, however the delay of each heartbeat is divided between its two ways.
 package clustertime
 
 import "time"
 
 // Tolerance is how far apart wall clocks may be and still agree. It is far beyond what a working time service leaves.
 const Tolerance = 2 * time.Second
+
+// MaxLag is how far a server's earliest bound, by which it dates writes, may be behind the time.
+const MaxLag = maxRoundTrip + maxSlack
 
 // Reading is the cluster's time at one instant.
 type Reading struct {
@@ -30,6 +34,12 @@ type Reading struct {
 	// Uncertainty is how far most wall clocks are ahead of calendar time, or zero if they are within Tolerance of it.
 	// While no majority of them agree, it may be Record.Shortfall.
 	Uncertainty time.Duration
+
+	// Slack is how far the leader may yet move run time forward, once it has heard more machines or heard them more promptly.
+	Slack time.Duration
+
+	// Term names the leader's term. The server that is told fills it in.
+	Term uint64
 
 	// BootedAt is Boot.BootedAt for the server that is told, or zero. It falls when run time has been set back for good.
 	BootedAt int64

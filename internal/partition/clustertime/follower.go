@@ -7,14 +7,19 @@ import (
 	"strake/internal/limits"
 )
 
-const (
-	// A reading corrects a Follower only if the two differ by more than minError plus the reading's round trip.
-	minError = 10 * time.Millisecond
+// The leader has read its time at some instant of a heartbeat's round trip, and nothing says which. So a Follower keeps two bounds.
+// Timers start from the latest that run time can be, and end by the earliest. A slow link then makes them late on any server, never early.
 
-	// A new leader takes the time from heartbeats, so when those are delayed it is low for a moment. A clock
-	// that followed it down and up would cut timers short. So a fall of less than MaxSag is followed slowly
-	// at first: each low reading in a row moves the clock by sagPerReading more than the last. A fall
-	// that is for good is followed at once, or timers would end early on moving here from a server that has fallen.
+const (
+	// A machine's clock gains or loses at most one part in driftRate on the leader's.
+	driftRate = 5000
+
+	// An answer that took longer than maxRoundTrip has waited in a stalled process, and would put the bounds as far apart.
+	maxRoundTrip = 2 * time.Second
+
+	// A new leader takes the time from heartbeats, so when those are delayed it is low for a moment, and other servers may
+	// not have heard it yet. So the latest bound follows a fall of less than MaxSag slowly at first:
+	// each low reading in a row moves it by sagPerReading more than the last.
 	MaxSag        = 3 * time.Second
 	sagPerReading = time.Millisecond
 
@@ -39,15 +44,77 @@ type Follower struct {
 	state atomic.Pointer[followerState]
 }
 
+// followerState has run times as they were at an Uptime of zero.
 type followerState struct {
-	Reading               // At an Uptime of zero.
-	known   bool          // The manager has told the time.
-	sag     time.Duration // What the last reading took off.
+	known            bool // The manager has told the time.
+	earliest, latest time.Duration
+	heardAt          time.Duration // The Uptime at the end of the last heartbeat.
+	basis            basis         // Of the earliest bound. It is zero if the last heartbeat brought no time.
+
+	held time.Duration // A former earliest bound, below which the latest does not fall.
+	sag  time.Duration // What the last reading took off it.
+
+	offset, uncertainty time.Duration // As in Reading.
+	gap                 int64
 
 	jumpedAtReading time.Duration // Instant.Jumped when the time was last heard,
 	jumpedAtAttempt time.Duration // and when the server last gave up asking for it.
 
 	waitEnds time.Duration // The Uptime at which it will give up, or zero if it is not waiting.
+}
+
+// basis changes when the leader's time may have been set back, which a slow answer would hide.
+type basis struct {
+	told     bool
+	term     uint64
+	bootedAt int64
+}
+
+var nothingHeard followerState
+
+func (f *Follower) load() *followerState {
+	if s := f.state.Load(); s != nil {
+		return s
+	}
+	return &nothingHeard
+}
+
+// Hear takes the answer to a heartbeat. Told is nil if there was none.
+func (f *Follower) Hear(told *Reading, asked, now Instant) {
+	s := *f.load()
+	defer f.state.Store(&s)
+	drift := (now.Uptime - s.heardAt) / driftRate
+	s.heardAt = now.Uptime
+	if told != nil {
+		s.uncertainty = told.Uncertainty
+	}
+	paused := s.known && now.Jumped-asked.Jumped > MaxJump // There is no telling whether the answer came before the pause.
+	if told == nil || told.Run == 0 || paused || now.Uptime-asked.Uptime > maxRoundTrip {
+		s.latest, s.basis = s.latest+drift, basis{}
+		s.noteUntold(asked)
+		return
+	}
+	least, most := time.Duration(told.Run)-now.Uptime, time.Duration(told.Run)-asked.Uptime
+	// An earlier answer may have been more prompt than this one.
+	if kept, next := s.earliest-drift, (basis{true, told.Term, told.BootedAt}); next == s.basis && kept <= most {
+		s.earliest = max(least, kept)
+	} else {
+		s.earliest, s.basis = least, next
+	}
+	s.hold(most)
+	s.latest = max(most+told.Slack, s.held)
+	s.known, s.offset, s.gap = true, told.Offset, told.Gap
+	s.jumpedAtReading, s.jumpedAtAttempt, s.waitEnds = now.Jumped, now.Jumped, 0
+}
+
+// hold takes the most that the leader's time can be.
+func (s *followerState) hold(most time.Duration) {
+	if fall := s.held - most; s.known && 0 < fall && fall < MaxSag {
+		s.sag = min(s.sag+sagPerReading, fall)
+		s.held -= s.sag
+	} else {
+		s.held, s.sag = s.earliest, 0
+	}
 }
 
 // noteUntold counts a heartbeat that brought no time.
@@ -63,74 +130,29 @@ func (s *followerState) noteUntold(asked Instant) {
 	s.jumpedAtAttempt = asked.Jumped
 }
 
-// isDatedAnew reports whether a reading gives this machine's boot an earlier date, or its first.
-// A fall that comes with an earlier date is for good. With a first date there is nothing to compare, and
-// it is taken to be so too, since a machine without a date is what makes a new leader settle short.
-func (s *followerState) isDatedAnew(told *Reading) bool {
-	return told.BootedAt < s.BootedAt || s.BootedAt == 0 && told.BootedAt != 0
-}
-
-func (f *Follower) load() followerState {
-	if s := f.state.Load(); s != nil {
-		return *s
-	}
-	return followerState{}
-}
-
-// Hear takes the answer to a heartbeat. Told is nil if there was none.
-func (f *Follower) Hear(told *Reading, asked, now Instant) {
-	s := f.load()
-	defer func() { f.state.Store(&s) }()
-	if told == nil {
-		s.noteUntold(asked)
-		return
-	}
-	s.Uncertainty = told.Uncertainty
-	if told.Run == 0 || s.known && now.Jumped-asked.Jumped > MaxJump { // There is no telling whether the answer came before the pause.
-		s.noteUntold(asked)
-		return
-	}
-	roundTrip := now.Uptime - asked.Uptime
-	run, lastSag := told.Run-int64(asked.Uptime+roundTrip/2), s.sag
-	s.sag = 0
-	prompt := roundTrip <= maxDisagreement
-	var lead time.Duration // What is left of a fall that is being followed slowly.
-	switch off := time.Duration(run - s.Run); {
-	case off.Abs() <= minError+roundTrip:
-		if !prompt {
-			lead = max(0, -off)
-		}
-	case s.known && -MaxSag < off && off < 0 && !s.isDatedAnew(told):
-		s.sag = min(lastSag+sagPerReading, -off)
-		s.Run -= int64(s.sag)
-		lead = -off - s.sag
-	default:
-		s.Run = run
-	}
-	// A rise of the offset may make up for that same fall. Taken whole, it would put the calendar ahead.
-	s.Offset = min(told.Offset, max(s.Offset, told.Offset-lead))
-	// A slow answer may hide the fall that comes with a new date, so the date stays new until a prompt one.
-	if prompt || !s.isDatedAnew(told) {
-		s.BootedAt = told.BootedAt
-	}
-	s.known, s.Gap = true, told.Gap
-	s.jumpedAtReading, s.jumpedAtAttempt, s.waitEnds = now.Jumped, now.Jumped, 0
-}
-
-// Read returns the cluster's time. After a pause it is too early until the next answer, so timers end late.
+// Read returns the earliest that the cluster's time can be. Timers end by it. After a pause it lacks that until the next answer.
 func (f *Follower) Read(uptime time.Duration) Reading {
 	s := f.load()
-	if s.known {
-		s.Run += int64(uptime)
+	if !s.known {
+		return Reading{Uncertainty: s.uncertainty}
 	}
-	return s.Reading
+	return Reading{Run: int64(s.earliest + uptime), Offset: s.offset, Uncertainty: s.uncertainty, Gap: s.gap}
 }
 
-// MayLag returns how far Read may be behind, given Instant.Jumped. A timer must start so much later.
+// Latest returns the latest that run time can be. Timers start from it.
 //
-// A jump may also be another machine's fault, and of any length. So after a long one ok is false, and no timer may
-// start, until the manager has been asked for the time. Only if it gives none do timers start late by the jump.
-func (f *Follower) MayLag(jumped time.Duration) (lag time.Duration, ok bool) {
+// It takes every jump for a pause, though one may also be another machine's fault, and of any length. So after a long one ok is false,
+// and no timer may start, until the manager has been asked for the time. Only if it gives none do timers start late by the jump.
+func (f *Follower) Latest(now Instant) (run int64, ok bool) {
 	s := f.load()
-	return max(0, jumped-s.jumpedAtReading), jumped-s.jumpedAtAttempt <= MaxJump
+	return int64(s.latest + now.Uptime + s.mayHaveMissed(now.Jumped)), now.Jumped-s.jumpedAtAttempt <= MaxJump
+}
+
+// MayHaveMissed returns how long a pause Read may lack, given Instant.Jumped.
+func (f *Follower) MayHaveMissed(jumped time.Duration) time.Duration {
+	return f.load().mayHaveMissed(jumped)
+}
+
+func (s *followerState) mayHaveMissed(jumped time.Duration) time.Duration {
+	return max(0, jumped-s.jumpedAtReading)
 }

@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -8,15 +9,21 @@ import (
 
 const ms = time.Millisecond
 
-func TestHowReadingsMoveTheClock(t *testing.T) {
+// boundsAt returns how far a follower's bounds are from the true time.
+func boundsAt(f *Follower, uptime time.Duration) (earliest, latest time.Duration) {
+	run, _ := f.Latest(Instant{Uptime: uptime})
+	return time.Duration(f.Read(uptime).Run) - epoch - uptime, time.Duration(run) - epoch - uptime
+}
+
+func TestHowReadingsMoveTheBounds(t *testing.T) {
 	for name, tc := range map[string]struct {
-		readings    []time.Duration // How far each is from the true time.
-		least, most time.Duration
+		readings         []time.Duration // How far each is from the true time.
+		earliest, latest time.Duration
 	}{
 		"the first is believed":           {[]time.Duration{-600 * ms}, -600 * ms, -600 * ms},
-		"votes that were delayed sag":     {[]time.Duration{0, -600 * ms, -600 * ms, -600 * ms}, -10 * ms, 0},
-		"each sag starts afresh":          {slices.Repeat([]time.Duration{0, -600 * ms}, 100), -20 * ms, 0},
-		"a fall that lasts is followed":   {append([]time.Duration{0}, slices.Repeat([]time.Duration{-2900 * ms}, 80)...), -2900 * ms, -2890 * ms},
+		"votes that were delayed sag":     {[]time.Duration{0, -600 * ms, -600 * ms, -600 * ms}, -600 * ms, -6 * ms},
+		"each sag starts afresh":          {slices.Repeat([]time.Duration{0, -600 * ms}, 100), -600 * ms, -ms},
+		"a fall that lasts is followed":   {append([]time.Duration{0}, slices.Repeat([]time.Duration{-2900 * ms}, 80)...), -2900 * ms, -2900 * ms},
 		"no delay makes a reading higher": {[]time.Duration{0, 600 * ms}, 600 * ms, 600 * ms},
 		"nor this much lower":             {[]time.Duration{0, -time.Minute}, -time.Minute, -time.Minute},
 	} {
@@ -24,34 +31,67 @@ func TestHowReadingsMoveTheClock(t *testing.T) {
 		for _, off := range tc.readings {
 			f.Hear(&Reading{Run: int64(epoch + off)}, Instant{}, Instant{})
 		}
-		if off := time.Duration(f.Read(0).Run) - epoch; off < tc.least || off > tc.most {
-			t.Errorf("%s: the clock is off by %v", name, off)
+		if earliest, latest := boundsAt(&f, 0); earliest != tc.earliest || latest != tc.latest {
+			t.Errorf("%s: the bounds are off by %v and %v", name, earliest, latest)
 		}
 	}
 }
 
-func TestAFallIsFollowedAtOnceOnlyWithANewDate(t *testing.T) {
-	const fall, date = 1400 * ms, int64(epoch - time.Hour)
-	for name, tc := range map[string]struct {
-		had, told int64
-		want      time.Duration
-	}{
-		"no date yet":     {0, 0, -sagPerReading},
-		"the same date":   {date, date, -sagPerReading},
-		"the first date":  {0, date, -fall},
-		"an earlier date": {date, date - int64(fall), -fall},
-		"a forgotten one": {date, 0, -fall},
-	} {
+// The leader's time is set back only in a new term, with a new date, or after it has told none.
+func TestTheBoundsEncloseTheLeadersTimeOnAnyLink(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		delay := func() time.Duration {
+			return time.Duration(random.IntN(2)) * time.Duration(random.Int64N(int64(500*ms)))
+		}
+		gains := time.Duration(random.IntN(3)-1) * time.Second / (2 * driftRate) // In a second, on the follower's clock.
 		var f Follower
-		f.Hear(&Reading{Run: int64(epoch), BootedAt: tc.had}, Instant{}, Instant{})
-		f.Hear(&Reading{Run: int64(epoch - fall), BootedAt: tc.told}, Instant{}, Instant{})
-		if got := time.Duration(f.Read(0).Run) - epoch; got != tc.want {
-			t.Errorf("%s: the clock moved by %v, want %v", name, got, tc.want)
+		var told Reading
+		var uptime, setBack time.Duration
+		ahead := func() time.Duration { return uptime/ms*gains/1000 - setBack }
+		for beat := range 400 {
+			fault := random.IntN(40)
+			if fault < 3 {
+				setBack += delay()
+			}
+			switch fault {
+			case 0:
+				told.Term++
+			case 1:
+				told.BootedAt--
+			case 2:
+				f.Hear(&Reading{}, Instant{Uptime: uptime}, Instant{Uptime: uptime})
+			}
+			asked := Instant{Uptime: uptime}
+			uptime += delay()
+			told.Run = int64(epoch + uptime + ahead())
+			uptime += delay()
+			f.Hear(&told, asked, Instant{Uptime: uptime})
+			if fault == 3 {
+				uptime += time.Hour
+				f.Hear(nil, Instant{Uptime: uptime}, Instant{Uptime: uptime})
+			}
+			const driftInABeat = time.Second / driftRate
+			if earliest, latest := boundsAt(&f, uptime); latest < ahead()-driftInABeat || fault != 3 && earliest > ahead()+driftInABeat {
+				t.Fatalf("seed %d, heartbeat %d: the leader is at %v, and the bounds at %v and %v", seed, beat, ahead(), earliest, latest)
+			}
+			uptime += step
 		}
 	}
 }
 
-func TestTheCalendarIsRightWhileAFallIsFollowedSlowly(t *testing.T) {
+func TestASlowAnswerSetsNoClockBack(t *testing.T) {
+	for _, roundTrip := range []time.Duration{900 * ms, time.Minute} {
+		var f Follower
+		f.Hear(&Reading{Run: int64(epoch)}, Instant{}, Instant{})
+		f.Hear(&Reading{Run: int64(epoch)}, Instant{}, Instant{Uptime: roundTrip})
+		if earliest, latest := boundsAt(&f, roundTrip); earliest < -ms || latest > 20*ms {
+			t.Errorf("after %v, the bounds are off by %v and %v", roundTrip, earliest, latest)
+		}
+	}
+}
+
+func TestTheCalendarIsRightWhenItsOffsetMakesUpForAFall(t *testing.T) {
 	const fall = 1400 * ms
 	for _, rise := range []time.Duration{fall, 15 * time.Second} {
 		var f Follower
@@ -59,47 +99,13 @@ func TestTheCalendarIsRightWhileAFallIsFollowedSlowly(t *testing.T) {
 		told := Reading{Run: int64(epoch - fall), Offset: rise}
 		for i := range 80 {
 			f.Hear(&told, Instant{}, Instant{})
-			if ahead := time.Duration(f.Read(0).Calendar() - told.Calendar()); ahead.Abs() > minError {
+			if ahead := time.Duration(f.Read(0).Calendar() - told.Calendar()); ahead != 0 {
 				t.Fatalf("after %d readings with an offset of %v, the calendar is %v ahead", i+1, rise, ahead)
 			}
 		}
 		if got := f.Read(0).Offset; got != rise {
 			t.Errorf("the offset ends at %v, want %v", got, rise)
 		}
-	}
-}
-
-// A heartbeat that waits for an election is answered at the end of its round trip, so its reading hides a part of the fall.
-func TestAFallIsFollowedAtOnceAfterASlowAnswerBroughtTheDate(t *testing.T) {
-	const roundTrip, date = 950 * ms, int64(epoch - time.Hour)
-	for _, had := range []int64{0, date} {
-		for _, fall := range []time.Duration{900 * ms, 1400 * ms, 2900 * ms} {
-			var f Follower
-			f.Hear(&Reading{Run: int64(epoch), BootedAt: had}, Instant{}, Instant{})
-			told, now := Reading{Run: int64(epoch - fall + roundTrip), BootedAt: date - int64(fall)}, Instant{Uptime: roundTrip}
-			f.Hear(&told, Instant{}, now)
-			f.Hear(&told, now, now)
-			if ahead := time.Duration(f.Read(now.Uptime).Run - told.Run); ahead != 0 {
-				t.Errorf("with the date %d, the clock is %v ahead after a fall of %v", had, ahead, fall)
-			}
-			low := told
-			low.Run -= int64(600 * ms)
-			f.Hear(&low, now, now)
-			if moved := time.Duration(f.Read(now.Uptime).Run - told.Run); moved < -minError {
-				t.Errorf("a later fall with the same date moved the clock by %v", moved)
-			}
-		}
-	}
-}
-
-func TestASlowAnswerPutsNoOffsetOnARunTimeThatIsAhead(t *testing.T) {
-	const fall, roundTrip = 900 * ms, 950 * ms
-	var f Follower
-	f.Hear(&Reading{Run: int64(epoch)}, Instant{}, Instant{})
-	now := Instant{Uptime: roundTrip}
-	f.Hear(&Reading{Run: int64(epoch - fall + roundTrip/2), Offset: fall}, Instant{}, now)
-	if ahead := time.Duration(f.Read(now.Uptime).Calendar()) - epoch - roundTrip; ahead.Abs() > minError {
-		t.Errorf("the calendar is %v ahead", ahead)
 	}
 }
 
@@ -140,7 +146,8 @@ func TestTimersAfterAJumpOfTheDeadlineClock(t *testing.T) {
 		var f Follower
 		f.Hear(&Reading{Run: int64(epoch)}, Instant{}, before)
 		tc.then(&f)
-		if lag, ok := f.MayLag(tc.now.Jumped); lag != tc.lag || ok != tc.ok {
+		latest, ok := f.Latest(tc.now)
+		if lag := time.Duration(latest - f.Read(tc.now.Uptime).Run).Truncate(10 * ms); lag != tc.lag || ok != tc.ok {
 			t.Errorf("%s: got %v, %t; want %v, %t", name, lag, ok, tc.lag, tc.ok)
 		}
 	}

@@ -20,6 +20,9 @@ const (
 	// maxLeaderLead is how far the leader's clock may run ahead of the uptimes of a majority.
 	maxLeaderLead = 50 * time.Millisecond
 
+	// maxSlack covers a slow heartbeat from a machine that disagrees. One whose uptime is further ahead has jumped, and will be dated anew.
+	maxSlack = time.Second + maxDisagreement
+
 	// The time is stored every storeInterval, and whenever the offset has moved by storeAfterMove.
 	storeInterval, storeAfterMove = time.Minute, 100 * time.Millisecond
 )
@@ -31,6 +34,7 @@ type Keeper struct {
 	boots   map[string]Boot    // As in Record.Servers.
 
 	run      time.Duration // Run time at the start of the term. Until it is settled, the least that it can be.
+	slack    time.Duration // As in Reading.
 	calendar calendar
 	founded  bool  // The cluster has had a time.
 	gap      int64 // As in Reading.
@@ -110,7 +114,7 @@ func (k *Keeper) Read(now time.Duration) Reading {
 	if !k.settled || k.undurable > 0 {
 		return Reading{Uncertainty: k.calendar.uncertainty}
 	}
-	return Reading{Run: int64(k.run + now), Offset: k.calendar.offset, Uncertainty: k.calendar.uncertainty, Gap: k.gap}
+	return Reading{Run: int64(k.run + now), Offset: k.calendar.offset, Uncertainty: k.calendar.uncertainty, Slack: k.slack, Gap: k.gap}
 }
 
 // Settled reports whether the leader knows the time. If not, it is waiting for machines.
@@ -137,6 +141,9 @@ func (k *Keeper) Tick(c Cluster, now time.Duration) *Update {
 		k.followUptimes(p)
 	} else if !k.settle(c, p, now) {
 		return nil
+	}
+	if b, ok := p.dated().bounds(byUptime); ok {
+		k.slack = min(max(0, b.most-k.run), maxSlack)
 	}
 	stepped := k.calendar.follow(p, k.run, now)
 	k.dateBoots(c, p, !wasSettled)

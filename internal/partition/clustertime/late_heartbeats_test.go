@@ -62,3 +62,29 @@ func TestRunTimeNeverStepsForwardOnceSlowHeartbeatsHaveSetAServerBack(t *testing
 	w.run(5 * time.Minute)
 	w.expect(0, -delay)
 }
+
+// A leader that hears only slow heartbeats settles low, and moves run time forward once they are prompt.
+func TestRunTimeStepsForwardOnlyWithinItsSlack(t *testing.T) {
+	for _, delay := range []time.Duration{100 * ms, 240 * ms, 900 * ms} {
+		w := newWorld(t, 3, true)
+		w.run(time.Minute)
+		w.elect()
+		leastLatest, lowest := day, day
+		w.onTold = func(m *machine, _, runError time.Duration) {
+			if runError > leastLatest {
+				t.Fatalf("with a delay of %v, run time has passed a server's latest bound by %v", delay, runError-leastLatest)
+			}
+			leastLatest, lowest = min(leastLatest, runError+m.told.Slack), min(lowest, runError)
+		}
+		for range 40 {
+			for _, m := range w.machines {
+				m.delay = delay
+			}
+			w.run(step)
+		}
+		w.run(5 * time.Second)
+		if slack := w.machines[0].told.Slack; slack != 0 || lowest != -delay {
+			t.Errorf("with a delay of %v, run time was off by %v, and the slack ends at %v", delay, lowest, slack)
+		}
+	}
+}

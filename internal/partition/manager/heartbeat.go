@@ -35,8 +35,8 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 		s.calendar.sent = m.accepts
 	}
 	orders := partition.ServerOrders{
-		Manager: m.term.Epoch(), RunTime: told.Run, CalendarOffset: told.Offset, ClockUncertainty: told.Uncertainty, Gap: told.Gap, LeastVersion: m.least,
-		BootedAt: told.BootedAt,
+		Manager: m.term.Epoch(), RunTime: told.Run, CalendarOffset: told.Offset, ClockUncertainty: told.Uncertainty, TimeSlack: told.Slack,
+		BootedAt: told.BootedAt, Gap: told.Gap, LeastVersion: m.least,
 	}
 	var standing time.Duration
 	var latest, usual throughput

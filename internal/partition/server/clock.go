@@ -63,7 +63,7 @@ func (c *clusterClock) read() clustertime.Reading { return c.follower.Read(c.upt
 
 // mayHaveMissed is how far read is behind, if the deadline clock's jumps since the time was last heard were a pause. Short jumps do not count.
 func (c *clusterClock) mayHaveMissed() time.Duration {
-	if lag, _ := c.follower.MayLag(c.jumped()); lag > clustertime.MaxJump {
+	if lag := c.follower.MayHaveMissed(c.jumped()); lag > clustertime.MaxJump {
 		return lag
 	}
 	return 0

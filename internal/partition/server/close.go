@@ -85,8 +85,10 @@ func (r *Range) checkpointUntilOverloaded() (finished bool, err error) {
 
 // prepareToYield does while the range serves all of a yield that needs the manager.
 func (r *Range) prepareToYield(ctx context.Context, order partition.Order) error {
-	if order.Merge && r.clock.isAhead() {
-		return errAhead
+	if order.Merge {
+		if err := r.clock.awaitCluster(ctx); err != nil {
+			return err
+		}
 	}
 	if _, err := r.checkpointNow(ctx); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -102,23 +103,30 @@ func (c *rangeClock) now() ticks { return c.timeAfter(c.highWater.load(), c.clus
 
 var errAhead = rpc.Errorf(rpc.Invalid, "after an outage, a range is ahead of the cluster's run time, so a merge would end its neighbour's timers early; try again later")
 
-// isAhead reports whether the range leads the cluster by more than timers may be off.
-func (c *rangeClock) isAhead() bool {
-	const accuracy = 250 * time.Millisecond
-	return c.forRead().run > ticks((c.cluster.read().Run+int64(accuracy))/int64(tick))
+// awaitCluster waits until the range does not lead the cluster's run time, and fails with errAhead if that would take long.
+func (c *rangeClock) awaitCluster(ctx context.Context) error {
+	const maxLead = 250 * time.Millisecond
+	uptime := c.cluster.uptime()
+	lead := c.forRead(uptime).run.time().Sub(time.Unix(0, c.cluster.follower.Read(uptime).Run)) - tick
+	if lead > maxLead {
+		return errAhead
+	} else if lead <= 0 {
+		return nil
+	}
+	return wait.Sleep(ctx, 2*lead) // It runs at half speed at most.
 }
 
 // forRead returns a moment that is later than that of every write so far.
-func (c *rangeClock) forRead() moment {
-	cluster := c.cluster.read()
+func (c *rangeClock) forRead(uptime time.Duration) moment {
+	cluster := c.cluster.follower.Read(uptime)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.nextLocked(cluster)
 }
 
 // forWrite returns a moment that is later than that of every write so far, and that no other write will get.
-func (c *rangeClock) forWrite() moment {
-	cluster := c.cluster.read()
+func (c *rangeClock) forWrite(uptime time.Duration) moment {
+	cluster := c.cluster.follower.Read(uptime)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.newest = c.nextLocked(cluster)

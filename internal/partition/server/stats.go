@@ -62,7 +62,7 @@ func (s *Server) Backlogs() (backlogs []partition.Backlog) {
 	const maxReported = 128
 	for _, r := range s.allRanges() {
 		if r.life.isServing() {
-			backlogs = r.outbox.appendBacklogs(backlogs, func() ticks { return r.clock.forRead().timestamp() })
+			backlogs = r.outbox.appendBacklogs(backlogs, func() ticks { return r.clock.forRead(s.clock.uptime()).timestamp() })
 			backlogs = r.versions.appendRoles(backlogs, r.bounds)
 		}
 	}

@@ -16,26 +16,26 @@ var (
 	errTimerIsOff  = rpc.Errorf(rpc.Unknown, "the range's owner may have been paused, so a timeout that the write has set may end early")
 )
 
-// timerStart is what a command knew of pauses when it started its timers.
+// timerStart is what a command knew of the time when it started its timers.
 type timerStart struct {
-	started bool
-	lag     time.Duration // They count from so much after the command's run time.
-	jumped  time.Duration // The sum of the deadline clock's jumps by then.
+	latest ticks         // The latest that the cluster's run time could be, or zero if it has started none.
+	jumped time.Duration // The sum of the deadline clock's jumps by then.
 }
 
-func (s *Server) startTimer() (timerStart, error) {
+// startTimer takes the uptime at which the command has read its time.
+func (s *Server) startTimer(uptime time.Duration) (timerStart, error) {
 	jumped := s.clock.jumped()
-	lag, ok := s.clock.follower.MayLag(jumped)
-	if lag > clustertime.MaxJump || !ok {
+	latest, ok := s.clock.follower.Latest(clustertime.Instant{Uptime: uptime, Jumped: jumped})
+	if !ok || s.clock.follower.MayHaveMissed(jumped) > clustertime.MaxJump {
 		s.pacer.Wake()
 	}
 	if !ok {
 		return timerStart{}, errTimeIsStale
 	}
-	return timerStart{true, lag.Truncate(tick), jumped}, nil
+	return timerStart{ticks(latest / int64(tick)), jumped}, nil
 }
 
 // isOff reports whether a pause has come to light since the timers were started.
 func (t timerStart) isOff(clock *clusterClock) bool {
-	return t.started && clock.jumped()-t.jumped > clustertime.MaxJump
+	return t.latest != 0 && clock.jumped()-t.jumped > clustertime.MaxJump
 }

@@ -149,3 +149,52 @@ func TestAPauseThatIsFoundInFlightLeavesATimersWriteUnknown(t *testing.T) {
 		}
 	})
 }
+
+// The owner starts behind a link that is slow one way. The link is mended once the timer has begun.
+func TestASlowLinkEndsNoTimerEarly(t *testing.T) {
+	const delay, length = 600 * time.Millisecond, 5 * time.Second
+	for _, slowWay := range []string{"there", "back"} {
+		var mended atomic.Bool
+		clusterTime := func() int64 {
+			if slowWay == "there" && !mended.Load() {
+				time.Sleep(delay)
+			}
+			told := trueTime()
+			if slowWay == "back" && !mended.Load() {
+				time.Sleep(delay)
+			}
+			return told
+		}
+		withBench(t, 0, clusterTime, func(b *bench) {
+			r, began := b.open(), time.Now()
+			var ends, now time.Time
+			b.must(r.write(func(tx partition.Tx) {
+				tx.Lock()
+				began, ends, now = time.Now(), tx.TimerStart().Add(length), tx.RunTime()
+			}))
+			if now.After(began) {
+				t.Errorf("with a delay on the way %s, run time is %v ahead", slowWay, now.Sub(began))
+			}
+			for mended.Store(true); now.Before(ends); time.Sleep(10 * time.Millisecond) {
+				b.must(r.write(func(tx partition.Tx) { now = tx.RunTime() }))
+			}
+			if lasted := time.Since(began); lasted < length || lasted > length+delay+50*time.Millisecond {
+				t.Errorf("with a delay on the way %s, a timer of %v has lasted %v", slowWay, length, lasted)
+			}
+		})
+	}
+}
+
+func TestAMergeWaitsForARangeThatIsALittleAhead(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		for lead, want := range map[time.Duration]error{0: nil, 200 * time.Millisecond: nil, time.Second: errAhead} {
+			time.Sleep(time.Second)
+			ahead := time.Now().Add(lead)
+			r.clock.highWater.raise(ticksOf(ahead))
+			if err := r.clock.awaitCluster(b.Context()); err != want || err == nil && time.Until(ahead) > 0 {
+				t.Errorf("with a lead of %v: got %v, with %v left", lead, err, time.Until(ahead))
+			}
+		}
+	})
+}

@@ -37,6 +37,8 @@ type tx struct {
 	drops uint64 // What its set's Drops said as it began.
 	skews *skews // Likewise.
 
+	uptime time.Duration // The server's, when the command took its time.
+
 	latched  []uint64 // Hashes of the names that it has locked.
 	snapshot lsm.Snapshot
 	lenders  lenders
@@ -156,14 +158,15 @@ func (t *tx) DateAfter(date time.Time) {
 func (t *tx) RunTime() time.Time { return t.now().run.time().Add(t.skews.at(t.job.request.Key)) }
 
 func (t *tx) TimerStart() time.Time {
-	if !t.timer.started {
+	run := t.now().run
+	if t.timer.latest == 0 {
 		var err error
-		t.timer, err = t.r.server.startTimer()
+		t.timer, err = t.r.server.startTimer(t.uptime)
 		if err != nil {
 			_ = t.note(err)
 		}
 	}
-	return t.RunTime().Add(t.timer.lag)
+	return max(run, t.timer.latest).time().Add(t.skews.at(t.job.request.Key))
 }
 
 func (t *tx) Present() (time.Time, time.Duration) {
@@ -179,12 +182,14 @@ func (t *tx) LastGap() int64 { return t.r.server.clock.read().Gap }
 
 // now gives each command that may write a time of its own.
 func (t *tx) now() moment {
-	switch {
-	case t.at.run != 0:
-	case t.job.command.Effect == partition.Reads:
-		t.at = t.r.clock.forRead()
-	default:
-		t.at = t.r.clock.forWrite()
+	if t.at.run != 0 {
+		return t.at
+	}
+	t.uptime = t.r.server.clock.uptime()
+	if t.job.command.Effect == partition.Reads {
+		t.at = t.r.clock.forRead(t.uptime)
+	} else {
+		t.at = t.r.clock.forWrite(t.uptime)
 	}
 	return t.at
 }
