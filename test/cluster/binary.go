@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // Binary returns the path of strake: $STRAKE_BINARY, or else a build of this tree.
@@ -89,7 +90,7 @@ func outgoingPorts() (low, high int) {
 }
 
 // ReservePorts returns the first of n consecutive free ports, which no other test
-// in any process takes until this one ends.
+// in any process takes until this one ends. If other tests hold them all, it waits.
 func ReservePorts(t testing.TB, n int) int {
 	t.Helper()
 	firstTestPort, lastTestPort, ok := testPorts(outgoingPorts())
@@ -97,13 +98,15 @@ func ReservePorts(t testing.TB, n int) int {
 		t.Logf("outgoing connections may take nearly any port here, and so a node's; to prevent that, set net.ipv4.ip_local_reserved_ports=%d-%d", firstTestPort, lastTestPort)
 	}
 	blocks := (n + portsPerBlock - 1) / portsPerBlock
-	for first := firstTestPort; first+blocks*portsPerBlock <= lastTestPort; first += portsPerBlock {
-		if release, ok := holdBlocks(first, blocks); ok {
-			if portsAreFree(first, n) {
-				t.Cleanup(release)
-				return first
+	for deadline := time.Now().Add(Timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		for first := firstTestPort; first+blocks*portsPerBlock <= lastTestPort; first += portsPerBlock {
+			if release, ok := holdBlocks(first, blocks); ok {
+				if portsAreFree(first, n) {
+					t.Cleanup(release)
+					return first
+				}
+				release()
 			}
-			release()
 		}
 	}
 	t.Fatalf("no %d consecutive ports are free", n)

@@ -33,16 +33,15 @@ func (c costs) estimate(id testID, startsClusters, onlyComputes bool) (seconds f
 			known, ok = c[testID{like, id.pkg, id.test}]
 		}
 	}
-	switch {
-	case !ok && startsClusters:
+	if !ok && startsClusters {
 		known = clusterTest
-	case !ok:
+	} else if !ok {
 		known = smallTest
 	}
-	// A test that mostly waits still works in bursts.
-	least := 0.5
-	if startsClusters || onlyComputes || id.suite == "quick" {
-		least = 1
+	// A test that mostly waits still works in bursts. But a small one spends most of its time in the race detector's last sleep.
+	least := 1.0
+	if known == smallTest && id.suite != "quick" && !onlyComputes {
+		least = 0.5
 	}
 	return known.seconds, resources{cores: max(least, known.cpuSeconds/known.seconds), mib: known.mib}
 }
