@@ -21,9 +21,7 @@ type corsCopy struct {
 }
 
 func (s *Service) loadCORS(ctx context.Context, account string) (loaded corsCopy, err error) {
-	if s.auth.Finalized() {
-		loaded.version.Scope = settings.CORSScope(account)
-	}
+	loaded.version.Scope = settings.CORSScope(account)
 	var text []byte
 	text, loaded.version.Number, err = settings.GetCORS(ctx, s.executor, account, string(s.kind))
 	if err != nil || text == nil {

@@ -49,7 +49,7 @@ func loadWhileCollecting(t *testing.T, loads int) {
 	}
 	batches := 0
 	target.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
-		if command != write && command != writeDivided {
+		if command != write {
 			return run()
 		}
 		batches++

@@ -219,3 +219,10 @@ func (f Fenced) Execute(ctx context.Context, command *partition.Command, request
 	}
 	return reply, err
 }
+
+// writeDivided is how release 0.8.0 sends write for a blob that spans batches. Its answer starts with two numbers, which are zero from format 8 on.
+var writeDivided = &partition.Command{Op: 0xcf, Name: "ingest.write-divided", Effect: partition.Writes, Bulk: true,
+	Run: func(tx partition.Tx, request partition.Request) ([]byte, error) {
+		end, err := runWrite(tx, request)
+		return append(wire.AppendUint(wire.AppendUint(nil, 0), 0), end...), err
+	}}

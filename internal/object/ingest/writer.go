@@ -45,7 +45,6 @@ type Writer struct {
 	spans               []stream.Span // Of the batch's chunks.
 	rowBytes, bodyBytes int
 	chunks              uint64 // How many there have been.
-	division            division
 
 	shared   Shared
 	pools    map[stream.ExtentID]Pool
@@ -136,9 +135,6 @@ func (w *Writer) addPart(ctx context.Context, span, union stream.Span) (part, er
 }
 
 func (w *Writer) addRow(ctx context.Context, r row) error {
-	if r.isExpiringBlobRow() {
-		w.division.current = w.boundary
-	}
 	w.batch.Rows, w.rowBytes = append(w.batch.Rows, r), w.rowBytes+len(r.Key)+len(r.Value)
 	if len(w.batch.Rows) >= maxBatchRows || w.rowBytes >= maxBatchRowBytes {
 		return w.send(ctx)
@@ -180,7 +176,7 @@ func (w *Writer) endPartition(ctx context.Context) error {
 		return err
 	}
 	boundary, parked := w.boundary, w.parked
-	w.boundary, w.parked, w.division.current = nil, false, nil
+	w.boundary, w.parked = nil, false
 	clear(w.numbers)
 	if !parked {
 		return nil
@@ -209,7 +205,7 @@ func (w *Writer) send(ctx context.Context) error {
 		}
 	}
 	for len(b.Chunks)+len(b.Rows) > 0 {
-		end, err := w.division.send(ctx, w.executor, w.request(b.firstKey(), wire.Marshal(b), body))
+		end, err := insist(ctx, w.executor, write, w.request(b.firstKey(), wire.Marshal(b), body))
 		if err != nil {
 			return err
 		}

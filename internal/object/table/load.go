@@ -9,7 +9,7 @@ import (
 )
 
 // Load inserts or replaces entities of any partition keys, by one command. It stops before the first that it may not write, or that
-// lies in another range than the first of all, and returns how many it has stored. It must not be used before format 7.
+// lies in another range than the first of all, and returns how many it has stored.
 func (t Table) Load(ctx context.Context, entities []entity.Entity) (stored int, err error) {
 	const framingBytes = 16
 	size := 0
