@@ -191,9 +191,9 @@ func blockList(b *rows, a *blockListArgs) (BlockList, error) {
 	h, err := b.findHead(a.snapshot)
 	var s stage
 	if err == nil && a.snapshot == 0 && (b.version == 0 || h != nil && h.Superseded == 0) {
-		s, err = b.stages.stage()
+		s, err = b.stages.leasedStage()
 	}
-	p := &Properties{Type: BlockBlob}
+	p := &Properties{Type: BlockBlob, Lease: s.lease}
 	switch {
 	case err != nil:
 		return BlockList{}, err

@@ -30,6 +30,8 @@ type stage struct {
 
 	// start is the position below which a flush has discarded all keys, so that none may be used again.
 	start int64
+
+	lease Lease // Only while the blob has no head. It needs format 9.
 }
 
 func (s *stage) code(c *codec) {
@@ -37,8 +39,12 @@ func (s *stage) code(c *codec) {
 	number(c, &s.modified)
 	number(c, &s.blocks)
 	number(c, &s.idBytes)
-	if s.start != 0 || c.decoding && c.in.Len() > 1 { // The row's empty list of pieces follows.
+	follows := func() bool { return c.decoding && c.in.Len() > 1 } // The row ends in its empty list of pieces.
+	if s.start != 0 || s.lease.ID != "" || follows() {
 		number(c, &s.start)
+	}
+	if s.lease.ID != "" || follows() {
+		s.lease.code(c)
 	}
 }
 

@@ -45,14 +45,17 @@ func (k *Conditions) admitRead(p *Properties, now Ticks) error {
 	return p.Lease.admit(k.LeaseID, false, onBlob, now)
 }
 
-// admitCreate decides whether a new blob may take the place of old, which is
-// nil if there is none.
+// admitFirst decides whether a blob may be made where there is none, though uncommitted blocks may have a lease.
+func (k *Conditions) admitFirst(staged Lease, now Ticks) error {
+	if k.IfMatch != "" || k.IfTags != "" {
+		return errCondition
+	}
+	return staged.admit(k.LeaseID, true, onBlob, now)
+}
+
+// admitCreate decides whether a new blob may take the place of old.
 func (k *Conditions) admitCreate(old *Properties, now Ticks) error {
 	switch {
-	case old == nil && (k.IfMatch != "" || k.IfTags != ""):
-		return errCondition
-	case old == nil:
-		return Lease{}.admit(k.LeaseID, true, onBlob, now)
 	case k.CreateOnly:
 		return errOverwrite
 	case k.IfNoneMatch == "*" && k.LeaseID != "":
@@ -83,7 +86,7 @@ func (k *Conditions) AdmitUnleased(modified Ticks) error {
 func (k *Conditions) AdmitShown(s *Status) error { return k.admitRead(&s.Properties, s.Now) }
 
 // AdmitNew decides whether a blob may be made where there is none.
-func (k *Conditions) AdmitNew() error { return k.admitCreate(nil, 0) }
+func (k *Conditions) AdmitNew() error { return k.admitFirst(Lease{}, 0) }
 
 // check applies the conditions of a write, but for its lease, to something that
 // exists. An ETag condition overrides the date condition of the same sense.

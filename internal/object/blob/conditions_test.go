@@ -33,7 +33,7 @@ func TestConditions(t *testing.T) {
 	} {
 		got := [...]string{
 			codeOf(tc.k.admitRead(p, present)), codeOf(tc.k.admitWrite(p, present)),
-			codeOf(tc.k.admitCreate(p, present)), codeOf(tc.k.admitCreate(nil, present)),
+			codeOf(tc.k.admitCreate(p, present)), codeOf(tc.k.admitFirst(Lease{}, present)),
 		}
 		if want := [...]string{tc.read, tc.write, tc.replace, tc.create}; got != want {
 			t.Errorf("%s: read, write, replace and create gave %q, want %q", name, got, want)

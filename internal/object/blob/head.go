@@ -159,7 +159,9 @@ func (b *rows) replaceable(k *Conditions) (*head, error) {
 	case err != nil:
 		return nil, err
 	case old == nil:
-		return nil, cmp.Or(k.admitCreate(nil, b.run), b.precondition.check(&Properties{}))
+		s, err := b.stages.leasedStage()
+		b.stagedLease = s.lease
+		return nil, cmp.Or(err, k.admitFirst(s.lease, b.run), b.precondition.check(&Properties{}))
 	}
 	return old, cmp.Or(k.admitCreate(&old.Properties, b.run), b.precondition.check(&old.Properties), b.admitChange(old, replacing))
 }
@@ -202,7 +204,7 @@ func (b *rows) replaceWith(old *head, p Properties, l layout) (_ Receipt, err er
 	if h.Immutability, err = b.immutabilityOfNew(); err != nil {
 		return Receipt{}, err
 	}
-	h.Created, h.Lease, h.TierChanged, h.History = b.now, Lease{}, 0, History{Version: b.newVersion()}
+	h.Created, h.Lease, h.TierChanged, h.History = b.now, b.stagedLease, 0, History{Version: b.newVersion()}
 	if h.Tier != "" {
 		h.TierChanged = b.now
 	}

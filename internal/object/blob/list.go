@@ -272,7 +272,10 @@ func (l *lister) shown(key []byte, cursor partition.Cursor) (snapshot Ticks, pro
 	case row[0] == snapshotRow || row[0] == versionRow:
 		cursor.SkipTo(keys.AppendRow(boundary, []byte{row[0] + 1}))
 	case row[0] == stageRow && l.Uncommitted && !l.follows(key):
-		properties = encode(&Properties{Type: BlockBlob})
+		var s stage
+		_, err = parseRow(cursor.Row(), &s)
+		l.tx.DependOn(s.lease.lapses())
+		properties = encode(&Properties{Type: BlockBlob, Lease: s.lease})
 	default:
 		cursor.SkipTo(keys.AfterPartition(key))
 	}

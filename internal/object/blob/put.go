@@ -179,16 +179,14 @@ func (b *rows) deleteBlob(a *Deletion, reply *deleted) error {
 
 // deleteUncommitted deletes a blob that has nothing but uncommitted blocks. It was last modified when one of those was put.
 func (b *rows) deleteUncommitted(a *Deletion) error {
-	if a.Snapshot != 0 || b.version != 0 || a.Sweep == OnlySnapshots || a.admitCreate(nil, b.run) != nil {
-		return errNotFound
+	s, err := b.stages.leasedStage()
+	if err != nil || s.blocks == 0 || a.Snapshot != 0 || b.version != 0 || a.Sweep == OnlySnapshots || a.IfMatch != "" || a.IfTags != "" {
+		return cmp.Or(err, errNotFound)
 	}
 	dates := Conditions{IfModifiedSince: a.IfModifiedSince, IfUnmodifiedSince: a.IfUnmodifiedSince}
-	if s, err := b.stages.stage(); err != nil || s.blocks > 0 && dates.check(s.modified, nil) != nil {
-		return cmp.Or(err, errCondition)
+	if err := cmp.Or(dates.check(s.modified, nil), s.lease.admit(a.LeaseID, true, onBlob, b.run)); err != nil {
+		return err
 	}
-	found, err := b.stages.dropStage()
-	if err == nil && !found {
-		return errNotFound
-	}
+	_, err = b.stages.dropStage()
 	return err
 }

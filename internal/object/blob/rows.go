@@ -100,6 +100,7 @@ type rows struct {
 	addressing
 	trailer     trailer
 	softDeleted *head  // The blob's own head, if findHead has passed it over.
+	stagedLease Lease  // That of its uncommitted blocks, if replaceable has found no head.
 	creation    string // Azure's name for a command that makes a blob, unless that is CopyBlob.
 }
 

@@ -19,6 +19,9 @@ func ShiftTimers(key []byte, row partition.Row, shift time.Duration) ([]byte, er
 	case snapshotRow, versionRow, headRow:
 		h := new(head)
 		fields, times = h, []*Ticks{&h.Lease.Until, &h.KeptUntil, &h.Superseded, &h.Immutability.ends}
+	case stageRow:
+		s := new(stage)
+		fields, times = s, []*Ticks{&s.lease.Until}
 	case intentLockRow:
 		k := new(intentLock)
 		fields, times = k, []*Ticks{&k.since}

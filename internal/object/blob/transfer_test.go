@@ -118,8 +118,9 @@ func TestTheStoredBytesOfARenameAndATransfer(t *testing.T) {
 	for want, m := range map[string]message{
 		"016901610162016301640165016c030405020809010607":             &loggedRename{rename, 6, 7},
 		"016901610178016301790165016c430162016400000405020809010607": &loggedRename{rename.Between("x", "y", 0), 6, 7},
-		"01020304050607": &transferred{1, layout{id: 2, tailFrom: 3}, stage{4, 5, 6, 7, 0}},
-		"0405060708":     &stage{4, 5, 6, 7, 8},
+		"01020304050607":       &transferred{1, layout{id: 2, tailFrom: 3}, stage{id: 4, modified: 5, blocks: 6, idBytes: 7, start: 0}},
+		"0405060708":           &stage{id: 4, modified: 5, blocks: 6, idBytes: 7, start: 8},
+		"040506070001690f0900": &stage{id: 4, modified: 5, blocks: 6, idBytes: 7, lease: Lease{ID: "i", Seconds: 15, Until: 9}},
 	} {
 		if got := hex.EncodeToString(encode(m)); got != want {
 			t.Errorf("%T is %s, want %s", m, got, want)

@@ -43,6 +43,9 @@ func undelete(b *rows, from *position) (position, error) {
 	found := current != nil || len(*from) > 0
 	withBlob := current != nil && len(*from) == 0 && current.Deleted != 0 // Its event then stands for all.
 	if withBlob {
+		if err := b.stages.passLease(current); err != nil {
+			return nil, err
+		}
 		b.restore(current)
 		b.announce(Created, "UndeleteBlob", current)
 	}

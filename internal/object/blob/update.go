@@ -205,9 +205,11 @@ func (r Ref) Lease(ctx context.Context, request LeaseRequest, k Conditions) (Rec
 var leaseCommand = define(partition.Command{Op: 0x4b, Name: "blob.lease", Effect: partition.Deletes},
 	func(b *rows, a *leaseArgs) (Receipt, error) {
 		b.lock()
-		h, err := b.head(0)
+		h, err := b.findHead(0)
 		if err != nil {
 			return Receipt{}, err
+		} else if h == nil {
+			return leaseUncommitted(b, a)
 		}
 		if err := a.check(h.Modified, h.Tags); err != nil {
 			return Receipt{}, err

@@ -1,0 +1,30 @@
+# staged-blob-has-no-lease: a blob that had only uncommitted blocks could not be leased
+
+## How it showed
+
+Two live tests of Microsoft.Azure.Storage.Blob 11 put a block, take a lease, and expect it to hold against other writers. Lease Blob got 404 `BlobNotFound` at 82e5cbd1.
+
+## Cause
+
+A lease is a field of a blob's head, and such a blob has none.
+
+## Fix
+
+| option | verdict |
+| --- | --- |
+| Make a hidden head for the lease. | Every reader of heads would have to pass it over, and it would outlive blocks that expire. |
+| Give the lease a row of its own. | That is one more kind of row to expire, to back up and to delete. |
+| Keep it in the row that stands for the uncommitted blocks. | This was chosen. The row already lives exactly as long as such a blob does. |
+
+Every command that makes a blob passes through `replaceable`, which checks that lease when it finds no head, and the new head takes it over. Delete Blob, Get Block List and listings go by it too.
+Following the row's other readers found two more places. A restore must move the lease's end into its own cluster's time. And Undelete Blob makes a head without passing through `replaceable`, so it would have ended the lease silently.
+
+Release 0.8.0 cannot read the longer row, so the answer stays 404 until format 9 is finalized. A lease does not prolong the blocks' seven days.
+
+## Tests
+
+`internal/object/blob/staged_lease_test.go` tries each writer, a lapse, an undelete, a restore and format 8. `TestAPI/UncommittedLeases` goes through the API.
+
+## Cost
+
+A write that makes a new blob looks for that row once more.
