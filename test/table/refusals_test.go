@@ -60,6 +60,7 @@ func (s *service) badRequestsChangeNothing(t *testing.T) {
 		"253 properties":          {"POST", name, "", fresh + numbered(253, "b", "1") + "}", 400, "TooManyProperties"},
 		"253 after a merge":       {"MERGE", existing, "", fresh + numbered(243, "b", "1") + "}", 400, "TooManyProperties"},
 		"over 1 MiB":              {"POST", name, "", fresh + numbered(16, "b", longest) + "}", 400, "EntityTooLarge"},
+		"one value of 1 MiB":      {"POST", name, "", fresh + `,"a":"` + strings.Repeat("x", 1<<19) + `"}`, 400, "EntityTooLarge"},
 		"over 1 MiB once merged":  {"PATCH", existing, "", fresh + numbered(6, "b", longest) + "}", 400, "EntityTooLarge"},
 		"over 4 MiB":              {"POST", name, "", fresh + numbered(130, "b", longest) + "}", 413, "RequestBodyTooLarge"},
 		"a delete with no ETag":   {"DELETE", existing, "", "", 400, "MissingRequiredHeader"},
@@ -141,7 +142,7 @@ func (s *service) aSignatureAllowsOnlyWhatItNames(t *testing.T) {
 	}
 	before := table.dump(t)
 	_, err := tenant.GetEntity(ctx, "c", "3", nil)
-	wantCode(t, err, "AuthorizationFailure")
+	wantCode(t, err, "ResourceNotFound")
 	_, err = tenant.AddEntity(ctx, row("b", "0"), nil)
 	wantCode(t, err, "AuthorizationFailure")
 	_, err = tenant.SubmitTransaction(ctx, []aztables.TransactionAction{

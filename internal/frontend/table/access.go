@@ -33,18 +33,16 @@ func (c *call) allowChange(name string, partitionKey []byte, change *table.Chang
 			err = c.grant.Allow(needAdd, name)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return c.allowKey(partitionKey, change.RowKey)
-}
-
-// allowKey checks that an entity lies within the keys that a signature grants.
-func (c *call) allowKey(partitionKey, rowKey []byte) error {
-	if granted := c.grant.KeyRange(); granted != (auth.KeyRange{}) && !positions(granted).Contains(table.Position(partitionKey, rowKey)) {
+	if err == nil && !c.grantsKey(partitionKey, change.RowKey) {
 		return rest.Fail("AuthorizationFailure", "The entity is outside the signature's range of keys.")
 	}
-	return nil
+	return err
+}
+
+// grantsKey reports whether an entity lies within the keys that a signature grants.
+func (c *call) grantsKey(partitionKey, rowKey []byte) bool {
+	granted := c.grant.KeyRange()
+	return granted == auth.KeyRange{} || positions(granted).Contains(table.Position(partitionKey, rowKey))
 }
 
 // checkRange refuses a signature that bounds the rows of no partition. Without that bound it would grant more than it names.

@@ -21,8 +21,8 @@ func (c *call) getEntity(resource odata.Resource) error {
 	if err := c.grant.Allow(needRead, name); err != nil {
 		return err
 	}
-	if err := c.allowKey(resource.PartitionKey, resource.RowKey); err != nil {
-		return err
+	if !c.grantsKey(resource.PartitionKey, resource.RowKey) { // As a query does, it sees only what is inside.
+		return rest.Fail(table.NotFound, "")
 	}
 	selection, err := odata.ParseSelection(c.bytes(c.r.Query("$select")))
 	if err != nil {

@@ -2,6 +2,7 @@ package odata
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -71,14 +72,20 @@ func (d *Decoder) Properties(body []byte) (entity.Properties, error) {
 		return nil, err
 	}
 	start := len(d.properties)
+	var oversized error
 	for i := range d.fields {
 		switch f := &d.fields[i]; string(f.name) {
 		case entity.PartitionKey, entity.RowKey, entity.Timestamp:
 		default:
-			if err := d.appendProperty(f); err != nil {
+			if err := d.appendProperty(f); err == entity.PropertyValueTooLarge {
+				oversized = err
+			} else if err != nil {
 				return nil, err
 			}
 		}
+	}
+	if oversized != nil { // Azure names the entity's limit before a property's.
+		return nil, cmp.Or((&entity.Entity{Properties: d.properties[start:]}).Check(), oversized)
 	}
 	return d.properties[start:], nil
 }

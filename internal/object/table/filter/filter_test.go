@@ -84,6 +84,7 @@ func TestParseRefuses(t *testing.T) {
 		"(a eq 1", "a eq 1)", "()", "a eq 'open", "a eq null", "a eq 1x", "a eq 1.5L", "a eq 1e999", "a eq '\xff'",
 		"a eq guid'123'", "a eq X'abc'", "a eq datetime'yesterday'", "a eq time'12:00'",
 		"True eq 5", "False", "1 lt INF", "NaN eq 1",
+		"PartitionKey and RowKey ge '1'", "not RowKey", "a eq 1 or (Timestamp)",
 		"small lt ratio", "PartitionKey eq Leeds", "not (Status eq Open)",
 		strings.Repeat("(", 100_000), strings.Repeat("not ", 100_000) + "a", strings.Repeat("a or ", maxComparisons) + "a",
 	} {

@@ -130,6 +130,9 @@ func (p *parser) comparison() expression {
 		}
 		return &comparison{left, right, candidate.operator}
 	}
+	if name := string(left.property); name == entity.PartitionKey || name == entity.RowKey || name == entity.Timestamp {
+		p.fail(name + " is never true or false, and needs a comparison")
+	}
 	if left.property != nil {
 		return &comparison{left, operand{literal: entity.BooleanValue(true)}, equal}
 	}
