@@ -552,3 +552,8 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [small-blocks-fail-import](small-blocks-fail-import.md) | A final import failed on a blob of very many small blocks. | fixed |
 | [copy-lowers-metadata](copy-lowers-metadata.md) | A copy from outside put the names of metadata in lower case. | fixed |
 | [lagging-owner-ends-timeout](lagging-owner-ends-timeout.md) | Behind a link that was slow one way, a hidden message was delivered again early. | fixed |
+| [listing-never-ends](listing-never-ends.md) | A listing by the older .NET SDKs never ended. | fixed |
+| [dotnet-batches](dotnet-batches.md) | The current .NET SDK's blob batches got 400, and version 11 could not read a refusal in one. | fixed |
+| [trigger-cannot-start](trigger-cannot-start.md) | A blob trigger of Azure Functions could not start. | fixed |
+| [staged-blob-has-no-lease](staged-blob-has-no-lease.md) | A blob that had only uncommitted blocks could not be leased. | fixed |
+| [table-answers-differ](table-answers-differ.md) | A filter with a bare key got an empty page, and two refusals had other codes than Azure's. | fixed |

@@ -211,6 +211,7 @@ func appendPart(b []byte, boundary, id string, w *rest.Response) []byte {
 func (c *batchCall) servePart(w *rest.Response, r *rest.Request) {
 	if err := c.runPart(w, r); err != nil {
 		w.Fail(r, codes.Explain(err))
+		w.RespellForBatch()
 	}
 	w.SetHeader("x-ms-request-id", r.ID)
 	w.SetHeader("x-ms-version", r.Version)

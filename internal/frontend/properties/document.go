@@ -82,8 +82,12 @@ func parseDocument(body []byte, kind rest.Kind) (settings.Sections, error) {
 		if s.blobOnly && kind != rest.Blob {
 			return nil, rest.Fail("UnsupportedXmlNode", "Only the Blob service has a "+s.name+".")
 		}
+		err := value.check()
+		if err == errNoLogs && kind == rest.Blob {
+			err = errNoBlobLogs
+		}
 		var text bytes.Buffer
-		if err := errors.Join(value.check(), xml.NewEncoder(&text).EncodeElement(value, xml.StartElement{Name: xml.Name{Local: s.name}})); err != nil {
+		if err := errors.Join(err, xml.NewEncoder(&text).EncodeElement(value, xml.StartElement{Name: xml.Name{Local: s.name}})); err != nil {
 			return nil, err
 		}
 		changed[s.name] = text.Bytes()
@@ -96,10 +100,19 @@ const missingFeature = "FeatureNotSupported"
 
 func refuseFeature(detail string) error { return rest.Fail(missingFeature, detail) }
 
+const noLogs = "Strake writes no $logs. An operator can turn on the nodes' access log."
+
+var (
+	errNoLogs = refuseFeature(noLogs)
+
+	// A blob trigger of Azure Functions tries to turn logs on. After this code it scans its container instead, and after missingFeature it fails.
+	errNoBlobLogs error = &rest.Error{Code: "InsufficientAccountPermissions", Message: noLogs}
+)
+
 // asksForMissingFeature reports whether a stored section switches on what Strake lacks, as earlier releases let it.
 func asksForMissingFeature(section []byte, kind rest.Kind) bool {
 	_, err := parseDocument(slices.Concat([]byte("<StorageServiceProperties>"), section, []byte("</StorageServiceProperties>")), kind)
-	return rest.CodeOf(err) == missingFeature
+	return rest.CodeOf(err) == missingFeature || errors.Is(err, errNoBlobLogs)
 }
 
 func invalid(detail string) error { return rest.Fail("InvalidXmlNodeValue", detail) }
@@ -125,7 +138,7 @@ type logging struct {
 func (l *logging) check() error {
 	err := l.RetentionPolicy.check()
 	if err == nil && (l.Read || l.Write || l.Delete) {
-		return refuseFeature("Strake writes no $logs. An operator can turn on the nodes' access log.")
+		return errNoLogs
 	}
 	return err
 }

@@ -30,7 +30,11 @@ func (r *Request) Subrequest(message []byte) (*Request, error) {
 	if sub.Headers, err = httpd.AppendHeaders(nil, headers); err != nil {
 		return nil, err
 	}
-	if err := sub.parse(target[:protocol]); err != nil {
+	_, target = cutAuthority(target[:protocol])
+	if !strings.HasPrefix(target, "/") { // The .NET SDK leaves it out at a path-style address, and signs the path with it.
+		target = "/" + target
+	}
+	if err := sub.parse(target); err != nil {
 		return nil, err
 	}
 	if sub.Account != r.Account || r.accountInHost {

@@ -30,9 +30,14 @@ func (x XML) Open(name string, attributes ...string) {
 	x.w.Body = append(b, '>')
 }
 
-// Close ends an element.
+// Close ends an element. As in Azure, an empty one has no end tag: the older .NET SDKs take <NextMarker></NextMarker> for a marker.
 func (x XML) Close(name string) {
-	x.w.Body = append(append(append(x.w.Body, "</"...), name...), '>')
+	b := x.w.Body
+	if tag := b[max(0, len(b)-len(name)-2):]; tag[0] == '<' && string(tag[1:len(tag)-1]) == name {
+		x.w.Body = append(b[:len(b)-1], " />"...)
+		return
+	}
+	x.w.Body = append(append(append(b, "</"...), name...), '>')
 }
 
 // Text writes an element that holds text.
@@ -160,6 +165,23 @@ func (r *Request) ReserveForXML(document []byte) error {
 }
 
 const byteOrderMark = "\ufeff"
+
+// RespellForBatch gives an XML body a byte order mark, and nothing else but ASCII. Version 11 of the .NET SDK reads as many
+// characters of a part as that has bytes. It counts on the mark's two further bytes to take it just past the line's end.
+func (w *Response) RespellForBatch() {
+	if !bytes.HasPrefix(w.Body, []byte("<?xml")) {
+		return
+	}
+	document := string(w.Body)
+	w.Body = append(w.Body[:0], byteOrderMark...)
+	for _, c := range document {
+		if c < utf8.RuneSelf {
+			w.Body = append(w.Body, byte(c))
+		} else {
+			w.Body = append(strconv.AppendInt(append(w.Body, "&#"...), int64(c), 10), ';')
+		}
+	}
+}
 
 // DecodeXML fills v from a document, by reflection, or fails with InvalidXmlDocument. It drops what v has no field for.
 func DecodeXML(document []byte, v any) error {
