@@ -536,6 +536,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [file-loses-alias](file-loses-alias.md) | A Data Lake path no longer answered to `/NAME` after an import, or with an MD5. | fixed |
 | [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` could take a plain blob `a` from before format 8. | fixed |
 | [json-delete-misrouted](json-delete-misrouted.md) | At a path-style address, a delete by JavaScript's Blob SDK removed the blob and then threw. | fixed |
+| [exclusive-retry-refused](exclusive-retry-refused.md) | The retry of an interrupted rename with `If-None-Match: *` got 409, and the rename was then finished. | fixed |
 | [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) | A range stayed closed for over 20 s after it had left an owner whose link was very narrow. | fixed |
 | [narrow-owner-stays](narrow-owner-stays.md) | A range can take no write for over 10 s before it leaves an owner whose link is very narrow. | **open** |
 | [prefix-missed-across-ranges](prefix-missed-across-ranges.md) | A listing or a look-up can miss a prefix whose blobs are replaced while it is searched. | **open** |
@@ -543,7 +544,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [hung-label-looks-down](hung-label-looks-down.md) | `coordinator list` called a working coordinator down if its label hung. | fixed |
 | [import-loses-appended-alias](import-loses-appended-alias.md) | An imported blob that the Data Lake API had only added to lost its other name. | fixed |
 | [alias-stalls-import](alias-stalls-import.md) | A final import never succeeded once the source had deleted `/a` beside the Data Lake path `a`. | fixed |
-| [create-only-retry-refused](create-only-retry-refused.md) | The retry of a file's rename gets 403 if its signature may not replace files, though the rename has begun. | **open** |
+| [create-only-retry-refused](create-only-retry-refused.md) | The retry of a file's rename got 403 if its signature could not replace files, though the rename had begun. | fixed |
 | [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | fixed |
 | [alias-blocks-import](alias-blocks-import.md) | An import never copied the blob `/a` beside the Data Lake path `a`. | fixed |
 | [full-disk-stops-leaderless-writes](full-disk-stops-leaderless-writes.md) | While no coordinator leads, one account can fill a disk and stop the others' writes. | **open** |

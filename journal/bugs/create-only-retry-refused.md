@@ -1,4 +1,4 @@
-# create-only-retry-refused: the retry of a file's rename gets 403, though the rename has begun
+# create-only-retry-refused: the retry of a file's rename got 403, though the rename had begun
 
 ## How it showed
 
@@ -10,12 +10,12 @@ The retry takes its own copy for a file that it may not replace. Only a director
 
 ## Fix
 
-It is open, and none has been tried.
+It is one case of [exclusive-retry-refused](exclusive-retry-refused.md), and has the same fix. The retry finishes the rename from its record, which replaces nothing, and gets 201.
 
 ## Tests
 
-`TestTheRetryOfAFilesRenameNeedsNoRightToReplace`, which is expected to fail.
+The rows "only c" of `TestARetryIsNotRefusedWhereverTheFirstTryDied` and `TestARetryIsNotRefusedWhereverTheLastRetryDied`.
 
 ## Cost
 
-None.
+None of its own.

@@ -15,6 +15,12 @@ import (
 
 var errClaimed = rest.Fail(blob.Claimed, "")
 
+// claimedBy is errClaimed, with the rename whose claim counts.
+type claimedBy struct{ *blob.Rename }
+
+func (claimedBy) Error() string { return errClaimed.Error() }
+func (claimedBy) Unwrap() error { return errClaimed }
+
 // claim is for the locked source of the rename whose record has that ID.
 func (k *intentLock) claim(id string) error {
 	if err := blob.Claims(k.on).Add(k.life.Context(), id); err != nil || k.target == nil {
@@ -47,7 +53,7 @@ func (c rivals) judgeClaims(path blob.Ref, ids []string) (p blob.Passage, _ erro
 		case c.mayPass(claimant, path):
 			p.Standing = append(p.Standing, id)
 		default:
-			return p, errClaimed
+			return p, claimedBy{claimant}
 		}
 	}
 	return p, nil
@@ -77,8 +83,8 @@ func (c rivals) claimant(path blob.Ref, id string) (*blob.Rename, error) {
 	return record, nil
 }
 
-// mayPass lets a rename join an earlier try of itself. One that has begun also locks its
-// destination whoever claims that, since two renames could otherwise wait for each other.
+// mayPass lets a rename that is being continued or finished past the claims of any try of itself. One that
+// has begun also locks its destination whoever claims that, since two renames could otherwise wait for each other.
 // A delete that takes both of a rename's names need not wait for it.
 func (c rivals) mayPass(claimant *blob.Rename, at blob.Ref) bool {
 	if pathOf(at) == claimant.Destination {
@@ -88,7 +94,12 @@ func (c rivals) mayPass(claimant *blob.Rename, at blob.Ref) bool {
 		takes := func(path blob.Path) bool { return liesWithin(c.locate(claimant.Account, path), c.path) }
 		return takes(claimant.Source) && takes(claimant.Destination)
 	}
-	return claimant.Source == c.moves && claimant.Destination == pathOf(c.path) || c.begun && claimant.Source == pathOf(c.path)
+	return (c.begun || c.resumed != nil) && c.repeats(claimant) || c.begun && claimant.Source == pathOf(c.path)
+}
+
+// repeats reports whether the call is a rename with a record's source and destination.
+func (c *call) repeats(r *blob.Rename) bool {
+	return r.Source == c.moves && r.Destination == pathOf(c.path)
 }
 
 // wouldDivide reports whether the request renames a directory that a claimant is still bringing files to.

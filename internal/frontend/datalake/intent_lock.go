@@ -117,9 +117,6 @@ func (k *intentLock) take() error {
 	return asUnapplied(err)
 }
 
-// rejoins reports whether an earlier try of a directory's rename has begun. No other's claim would have let it get this far.
-func (k *intentLock) rejoins() bool { return len(k.passed) > 0 }
-
 // asUnapplied is for the failure of a write that only prepares another, such as a lock. Even if that was applied, it changes nothing.
 func asUnapplied(err error) error {
 	if isUnknown(err) {

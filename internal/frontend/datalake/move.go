@@ -59,8 +59,7 @@ func (n *renaming) moveBeneath(source *intentLock, path blob.Ref, goOn func() er
 			if err == nil {
 				err = n.checkHasCrossed(to)
 			}
-			takesOver := n.resumed != nil || source.rejoins() && !n.followsContinuations() // No continuation could take this lock over.
-			if err == nil && takesOver && kindOf(&m.Properties) == file {
+			if err == nil && n.resumed != nil && kindOf(&m.Properties) == file {
 				return n.lockCopy(m)
 			}
 			return err

@@ -72,7 +72,6 @@ func TestARenameThatMayReplaceNothingCanBeFinishedWhereverItStopped(t *testing.T
 
 func TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy(t *testing.T) {
 	const tags = "<Tags><TagSet><Tag><Key>keep</Key><Value>yes</Value></Tag></TagSet></Tags>"
-	const awayAndBack = "that, and a move away and back"
 	for name, changes := range map[string][]request{
 		"an append to the source": {sending("PATCH old/f?action=append&position=2", "z")},
 		"other appended bytes":    {sending("PATCH old/f?action=flush&position=1", ""), sending("PATCH old/f?action=append&position=1", "z")},
@@ -81,7 +80,7 @@ func TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy(t *testing.T) {
 		"a new source":            {sending("PUT old/f?resource=file", "")},
 		"a new destination":       {sending("PUT new/f?resource=file", "")},
 		"a write to the copy":     {sending("PUT new/f?comp=metadata", "")},
-		awayAndBack: {
+		"that, and a move away and back": {
 			sending("PUT new/f?comp=metadata", ""), sending("PUT new/h", "", from("new/f")...), sending("PUT new/f", "", from("new/h")...),
 		},
 		"another file's copy": {sending("PUT new/f", "", from("new/g")...)},
@@ -100,9 +99,7 @@ func TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy(t *testing.T) {
 			})
 			w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
 			w.intercept(func(string) error { return nil })
-			if name == awayAndBack {
-				w.dropClaims() // Or else moving the copy deletes its original.
-			}
+			w.dropClaims() // Or else the retry first finishes the rename from its record.
 			w.permit("racwdt")
 			for _, change := range changes {
 				if a := change(w); !a.succeeded() {

@@ -44,7 +44,7 @@ func (c *call) rename() error {
 	}
 	c.moves, c.w.Status = pathOf(n.source), http.StatusCreated
 	if len(from) == 0 {
-		return n.lockSource()
+		return n.renameAfterEarlierTries()
 	}
 	return n.continueRename(from)
 }

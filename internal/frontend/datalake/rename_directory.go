@@ -128,9 +128,6 @@ func (n *renaming) prepareDestination(source *intentLock, attributes blob.Attrib
 	}
 	if err == nil {
 		err = source.survey(n.checkArrival)
-		if source.rejoins() && isObstacle(err) && !isTaken(err) { // A refusal would hide that an earlier try has begun.
-			n.progress.changed.Store(true)
-		}
 	}
 	if err != nil {
 		return err
@@ -223,7 +220,7 @@ func (n *renaming) checkMutable(path blob.Ref, p *blob.Properties) error {
 	return asUnapplied(unlessMissing(blob.CheckReplaceable(ctx, path)))
 }
 
-// checkDelivered refuses to replace a file, unless an earlier try of the rename has copied path there, as it is now.
+// checkDelivered refuses to replace a file, unless an earlier try of the rename, which has no claim now, has copied path there, as it is now.
 func (n *renaming) checkDelivered(path, to blob.Ref, delivery string) error {
 	if delivery != "" {
 		ctx, release := n.life.Step()

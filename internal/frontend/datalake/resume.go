@@ -36,10 +36,7 @@ const (
 	maxBlocked = time.Hour
 )
 
-var (
-	errWrittenSince = errors.New("the blob, or the one in its new place, has been written since the rename began")
-	errBlocked      = errors.New("a lease, a snapshot or another obstacle keeps a blob from being moved")
-)
+var errWrittenSince = errors.New("the blob, or the one in its new place, has been written since the rename began")
 
 type finishingKey struct{}
 
@@ -95,7 +92,7 @@ func (s *Service) finish(life *background, id string, log *slog.Logger) {
 		if n.progress.changed.Load() {
 			log.Info("finished a rename that was interrupted")
 		}
-	case (err == errBlocked || isObstacle(err)) && overdue:
+	case isObstacle(err) && overdue:
 		n.suspend(log.With("error", err))
 		return
 	default:
@@ -157,6 +154,7 @@ func (n *renaming) resume() (err error) {
 			if err != nil || !hasBegun(&record.Rename, &destination) {
 				return err
 			}
+			record.destination = destination
 			if record.Kind == blob.FileRename {
 				return n.resumeFile(source, destination.Origin.Delivery)
 			}
@@ -191,8 +189,8 @@ func (n *renaming) resumeDirectory(source *intentLock) error {
 	if err == nil && n.resumed.early.Load() {
 		return errNotCrossed
 	}
-	if err == nil && n.resumed.blocked.Load() {
-		return errBlocked
+	if obstacle := n.resumed.blocked.Load(); err == nil && obstacle != nil {
+		return *obstacle
 	}
 	return err
 }

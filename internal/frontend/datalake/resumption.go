@@ -12,8 +12,10 @@ import (
 // resumption decides, from a rename's record, what is left to do. It sends no commands.
 type resumption struct {
 	blob.Rename
-	blocked atomic.Bool // A blob has been passed over, and is worth another try.
-	early   atomic.Bool // One has been kept until its copy reaches the other site.
+	destination found // As it was once both paths had been locked.
+
+	blocked atomic.Pointer[error] // The first obstacle for which a blob has been passed over, and is worth another try.
+	early   atomic.Bool           // One has been kept until its copy reaches the other site.
 }
 
 // hasBegun reports whether the rename has made its destination, and that is still there. Otherwise
@@ -52,12 +54,12 @@ func (r *resumption) passesOver(err error) bool {
 	}
 	blocked := isObstacle(err) && !isNoFileSystem(err)
 	if blocked {
-		r.blocked.Store(true)
+		r.blocked.CompareAndSwap(nil, &err)
 	}
 	return blocked
 }
 
 // keepsMark reports whether the source's own blob stays, at the end of the walk.
 func (r *resumption) keepsMark(mark *blob.Properties) bool {
-	return r.blocked.Load() || r.early.Load() || mark.ChangedAt() > r.MovesUpTo
+	return r.blocked.Load() != nil || r.early.Load() || mark.ChangedAt() > r.MovesUpTo
 }

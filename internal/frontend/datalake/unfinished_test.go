@@ -168,26 +168,3 @@ func TestASuspendedRenameDoesNotTakeItsOwnCopyForAnObstacle(t *testing.T) {
 		w.has("new/", "new/a")
 	})
 }
-
-func TestTheRetryOfAFilesRenameNeedsNoRightToReplace(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.fill("old")
-		w.permit("rcd")
-		w.dieAfter(nth(1, "blob.copy"))
-		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
-		time.Sleep(blob.RenameGrace)
-		w.revive()
-		var symptom error
-		switch status := w.send("PUT new", "", from("old")...).status; status {
-		case http.StatusForbidden:
-			symptom = fmt.Errorf("it gets %d, though the rename has begun", status)
-		case http.StatusCreated, http.StatusNotFound:
-		default:
-			w.Errorf("it gets %d", status)
-		}
-		known.Bug(w, "create-only-retry-refused", symptom)
-		w.otherFrontend(nil)
-		w.settle()
-		w.has("new")
-	})
-}

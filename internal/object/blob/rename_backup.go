@@ -46,6 +46,19 @@ func (l RenameLog) All(ctx context.Context) (all []Rename, _ error) {
 	return all, nil
 }
 
+// Replaces returns what Get leaves out of a record, or nothing if there is none. Unlike Take, it need not wait until that is due.
+func (l RenameLog) Replaces(ctx context.Context, id string) ([]uint64, error) {
+	var page listedRenames
+	reply, err := l.Executor.Execute(ctx, listRenamesCommand, partition.Request{Key: renameKey(id)})
+	if err == nil {
+		_, err = decode(reply, &page)
+	}
+	if err != nil || len(page.records) == 0 || page.records[0].ID != id {
+		return nil, err
+	}
+	return page.records[0].Replaces, nil
+}
+
 var listRenamesCommand = &partition.Command{Op: 0xbb, Name: "rename.list", Effect: partition.Reads, Bulk: true,
 	Run: func(tx partition.Tx, request partition.Request) (_ []byte, err error) {
 		var page listedRenames
