@@ -81,13 +81,13 @@ func (a answer) findsNoSource() bool { return a.Get("x-ms-error-code") == "Sourc
 // No other front-end runs, so the retry must have done all that is left when it is answered.
 func TestARetryIsNotRefusedWhereverTheFirstTryDied(t *testing.T) {
 	forEachRetriedRename(t, func(w *world, step int64, rename func() answer, conditional bool) bool {
-		died := w.dieAfter(nth(step, ""))
+		before, died := w.state(), w.dieAfter(nth(step, ""))
 		first := rename()
 		w.revive()
 		time.Sleep(blob.RenameGrace)
-		left := w.names("old") != nil
+		left, begun := w.names("old") != nil, w.state() != before
 		switch retry := rename(); {
-		case retry.status == http.StatusCreated && !first.succeeded():
+		case retry.status == http.StatusCreated && !first.succeeded() && !(begun && conditional):
 			if got, want := retry.Get("ETag"), w.etagOf("new"); got != want {
 				w.Errorf("after a death at command %d the retry has the ETag %s, want %s", step, got, want)
 			}
