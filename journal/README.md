@@ -86,6 +86,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [tag-index](tag-index.md) | An entry is written before its tag, and has a deadline that the blob's owner enforces. |
 | [import](import.md) | An import compares both sides on every pass, and a blob's own head says what it is a copy of. |
 | [row-expiry](row-expiry.md) | The leader deletes old rows as a client would, and a rule remembers the calendar's offset. |
+| [one-home-for-keys](one-home-for-keys.md) | An account's row has its keys. A file only seeds them, and one that disagrees stops its node. |
 | [sign-in](sign-in.md) | Roles lie in the account's row and are revoked as keys are, and the cluster stores each issuer's keys. |
 | [write-once](write-once.md) | Holds and policies lie in a blob's row, a container's period travels with each command, and a marked container is read before it is deleted. |
 | [soft-delete](soft-delete.md) | What is kept stays in its blob's own rows, and the setting travels with each command, so that it costs nothing while it is off. |

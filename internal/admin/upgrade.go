@@ -26,7 +26,8 @@ type NodeBuild struct {
 	Version      string         `json:"version,omitempty"`
 	NewestFormat format.Version `json:"newest_format,omitempty"`
 
-	addr string
+	addr       string
+	isFrontend bool
 }
 
 // LearnFormat brings the format of the client's endpoint up to date. The cluster's description may be a copy from before a finalize or a migration.
@@ -72,7 +73,7 @@ func describeUpgrade(current format.Version, nodes []NodeStatus) Upgrade {
 	u := Upgrade{Format: current}
 	for _, n := range nodes {
 		if !n.IsRemoved() {
-			u.Nodes = append(u.Nodes, NodeBuild{n.ID, n.Version, n.NewestFormat, n.Addr})
+			u.Nodes = append(u.Nodes, NodeBuild{n.ID, n.Version, n.NewestFormat, n.Addr, slices.Contains(n.Roles, Frontend)})
 			if len(u.Nodes) == 1 || n.NewestFormat < u.Next {
 				u.Next = n.NewestFormat
 			}
@@ -110,6 +111,9 @@ func (c *Client) Finalize(ctx context.Context) (format.Version, error) {
 	if err = cmp.Or(err, u.Obstacle()); err != nil {
 		return 0, err
 	}
+	if err := c.checkKeysAgree(ctx, u); err != nil {
+		return 0, err
+	}
 	membership := c.Membership.Current()
 	membership.Format = max(membership.Format, u.Next)
 	if err := c.spread(ctx, membership); err != nil {
@@ -118,7 +122,7 @@ func (c *Client) Finalize(ctx context.Context) (format.Version, error) {
 	if unheard := c.tellFormat(ctx, u.Nodes, membership); len(unheard) > 0 {
 		return 0, fmt.Errorf("the cluster has format %d, but %s may not have heard yet; run strake upgrade finalize again", membership.Format, strings.Join(unheard, ", "))
 	}
-	return membership.Format, nil
+	return membership.Format, c.awaitKeysStored(ctx, u)
 }
 
 // tellFormat returns the nodes that have not confirmed the membership's format.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/format"
 	"strake/internal/node"
 	"strake/internal/object/account"
 	"strake/internal/rpc"
@@ -21,7 +22,7 @@ func accountCommand() *cobra.Command {
 		onAccounts("list", "List the accounts, with their sizes and quotas", listAccounts),
 		onAccounts("create NAME", "Make an account, and print its keys", createAccount),
 		onAccounts("keys NAME", "Print an account's keys and connection strings, and when each key was last used", showKeys),
-		onAccounts("rotate NAME key1|key2|delegation", "Replace one key, or revoke all user delegation keys, at once; the others stay good", rotateKey),
+		rotateCommand(),
 		onAccounts("quota NAME SIZE|default", "Limit what an account may hold; by default, to nine times the cluster's free space", setQuota),
 		protectCommand(), expireCommand(), retainCommand(), copySourcesCommand(), accessCommand(), grantCommand(), revokeCommand(),
 		subscribeCommand(), changeFeedCommand(),
@@ -136,8 +137,12 @@ func createAccount(cmd *cobra.Command, a accounts, args []string) error {
 	return a.show(cmd, created, nil)
 }
 
-// withServed adds the accounts in the front-ends' configuration. Their keys are the ones that work, if those differ from the cluster's description.
+// withServed adds the accounts in the front-ends' configuration, which may have no rows before format 9. Their keys are
+// the ones that work, if those differ from the cluster's description.
 func (a accounts) withServed(cmd *cobra.Command) accounts {
+	if a.client.Endpoint.Format().AtLeast(format.V9) {
+		return a
+	}
 	a.Configured = account.Union(account.AskConfigured(cmd.Context(), frontendsOf(a.client)), a.Configured)
 	return a
 }

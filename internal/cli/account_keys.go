@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/disk"
 	"strake/internal/local"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
@@ -41,7 +42,58 @@ type keyUse struct {
 // delegationKeys is what operators call the secret from which user delegation keys derive.
 const delegationKeys = "delegation"
 
-func rotateKey(cmd *cobra.Command, a accounts, args []string) error {
+func rotateCommand() *cobra.Command {
+	var keyFile *string
+	cmd := onAccounts("rotate NAME key1|key2|delegation", "Replace one key, or revoke all user delegation keys, at once; the others stay good",
+		func(cmd *cobra.Command, a accounts, args []string) error {
+			var key []byte
+			if cmd.Flags().Changed("key-file") {
+				if args[1] == delegationKeys {
+					return errors.New("--key-file goes with key1 or key2")
+				}
+				var err error
+				if key, err = readChosenKey(cmd.InOrStdin(), *keyFile); err != nil {
+					return err
+				}
+			}
+			return rotateKey(cmd, a, args, key)
+		})
+	keyFile = cmd.Flags().String("key-file", "", "a file that holds the new key in Base64, or - for standard input (default: a random key)")
+	return cmd
+}
+
+func readChosenKey(stdin io.Reader, path string) (key []byte, err error) {
+	var text []byte
+	if path == "-" {
+		path = "standard input"
+		text, err = disk.DecodeText(stdin)
+	} else {
+		text, err = disk.ReadText(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if key, err = parseKey(strings.TrimSpace(string(text))); err != nil {
+		return nil, fmt.Errorf("the key in %s %w", path, err)
+	}
+	return key, nil
+}
+
+// parseKey reads a key that an operator has chosen. Its errors follow the key's name, and show nothing of it.
+func parseKey(text string) ([]byte, error) {
+	const leastKeyBytes, mostKeyBytes = 32, 256
+	key, err := base64.StdEncoding.DecodeString(text) // It skips line ends, with which openssl wraps a key.
+	switch {
+	case err != nil || len(key) < leastKeyBytes || len(key) > mostKeyBytes:
+		return nil, fmt.Errorf("is not %d to %d bytes in Base64", leastKeyBytes, mostKeyBytes)
+	case account.Account{Keys: [][]byte{key}}.HasEmulatorKey():
+		return nil, errors.New("is the emulator's key, which everybody knows")
+	}
+	return key, nil
+}
+
+// rotateKey makes a random key if it is given none.
+func rotateKey(cmd *cobra.Command, a accounts, args []string, key []byte) error {
 	if args[1] == delegationKeys {
 		return revokeDelegationKeys(cmd, a, args[0])
 	}
@@ -49,8 +101,8 @@ func rotateKey(cmd *cobra.Command, a accounts, args []string) error {
 		if args[1] != account.KeyName(slot) {
 			continue
 		}
-		a.Configured = account.Union(a.Configured, account.AskConfigured(cmd.Context(), frontendsOf(a.client)))
-		if err := replaceKey(cmd.Context(), a.Registry, a.cluster, args[0], slot); err != nil {
+		a.Configured = account.Union(a.Configured, a.withServed(cmd).Configured)
+		if err := replaceKey(cmd.Context(), a.Registry, a.cluster, args[0], slot, key); err != nil {
 			return err
 		}
 		if err := showKeys(cmd, a, args); err != nil {
@@ -69,8 +121,8 @@ func revokeDelegationKeys(cmd *cobra.Command, a accounts, name string) error {
 }
 
 // replaceKey records the new key in the cluster's description even if the old one has yet to be revoked everywhere.
-func replaceKey(ctx context.Context, registry account.Registry, cluster *admin.Cluster, name string, slot int) error {
-	rotated, revoking := registry.Rotate(ctx, name, slot)
+func replaceKey(ctx context.Context, registry account.Registry, cluster *admin.Cluster, name string, slot int, key []byte) error {
+	rotated, revoking := registry.SetKey(ctx, name, slot, key)
 	if revoking != nil && !errors.Is(revoking, catalog.ErrNotInForce) {
 		return revoking
 	}
@@ -112,7 +164,7 @@ func (a accounts) show(cmd *cobra.Command, shown account.Account, use *keyUse) e
 	var keys []keyReport
 	known := cmp.Or(use, new(keyUse))
 	for slot, key := range shown.Keys {
-		if len(key) > 0 && !shown.Refuses(slot) {
+		if len(key) > 0 {
 			value := base64.StdEncoding.EncodeToString(key)
 			keys = append(keys, keyReport{account.KeyName(slot), value, a.connectionString(shown.Name, value), known.last[slot]})
 		}

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -177,19 +176,21 @@ func readAccountKeys(path string) (accounts []account.Account, err error) {
 		}
 		accounts = append(accounts, a)
 	}
+	if len(accounts) == 0 {
+		return nil, fmt.Errorf(`%s has no key; it needs lines of the form "account key1 [key2]"`, path)
+	}
 	return accounts, nil
 }
 
 func parseAccountKeys(fields []string) (account.Account, error) {
-	const leastKeyBytes = 32
 	a := account.Account{Name: fields[0]}
 	if len(fields) < 2 || len(fields) > 1+account.KeyCount || account.CheckName(a.Name) != nil {
 		return a, errors.New(`want "account key1 [key2]", with spaces between them`)
 	}
 	for slot, field := range fields[1:] {
-		key, err := base64.StdEncoding.DecodeString(field)
-		if err != nil || len(key) < leastKeyBytes {
-			return a, fmt.Errorf("%s of %s is not %d bytes or more in base64", account.KeyName(slot), a.Name, leastKeyBytes)
+		key, err := parseKey(field)
+		if err != nil {
+			return a, fmt.Errorf("%s of %s %w", account.KeyName(slot), a.Name, err)
 		}
 		a.Keys = append(a.Keys, key)
 	}

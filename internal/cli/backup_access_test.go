@@ -17,6 +17,8 @@ func TestAFileOfAccountKeys(t *testing.T) {
 	for text, want := range map[string]string{
 		"\ufeff# Ours\r\n\r\nacme\tKEY  KEY # both\r\nother KEY": "acme:2 other:1",
 
+		"":                   "has no key",
+		"# acme KEY\r\n":     "has no key",
 		"acme":               "keys:1: want",
 		"KEY acme":           "keys:1: want",
 		"acme,KEY":           "keys:1: want",

@@ -196,7 +196,7 @@ func knownKeysOf(ctx context.Context, registry account.Registry, cluster *admin.
 			continue
 		}
 		if rotate {
-			if err := replaceKey(ctx, registry, cluster, a.Name, slot); err != nil {
+			if err := replaceKey(ctx, registry, cluster, a.Name, slot, nil); err != nil {
 				return nil, err
 			}
 		}

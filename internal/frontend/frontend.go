@@ -46,9 +46,7 @@ type Config struct {
 	Accounts []account.Account // Those from the node's configuration.
 	TLS      *tls.Config       // Nil for plain HTTP.
 
-	// These two are as in auth.Config.
-	CheckAccounts func(context.Context, account.Snapshot) ([]account.Account, error)
-	IsCheckDue    func(account.Snapshot) bool
+	CheckAccounts func(context.Context, account.Snapshot) error // As in auth.Config.
 
 	// Withdrawals keeps, across restarts, what the front-end knows of withdrawn policies and public access.
 	Withdrawals withdrawal.File
@@ -103,7 +101,7 @@ func New(config Config) *Frontend {
 	f.withdrawals = withdrawal.NewMemory(withdrawal.Config{Executor: f.router, Format: config.Format, Log: config.Log, File: config.Withdrawals})
 	f.auth = auth.New(auth.Config{
 		Executor: executor, Accounts: config.Accounts, CheckAccounts: config.CheckAccounts, Rules: newRulesReader(executor, f.withdrawals).read, Withdrawals: f.withdrawals,
-		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: auth.Format6{Announce: config.Announce}, IsCheckDue: config.IsCheckDue,
+		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: auth.Format6{Announce: config.Announce},
 	})
 	executor.auth = f.auth
 	f.server.Meter, f.server.Spans = traffic.NewMeter(f.auth.HasSeen), config.Spans

@@ -2,6 +2,7 @@ package local
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -37,18 +38,54 @@ func (a Access) check() error {
 	return cmp.Or(checkDomain(a.Domain), checkHost(a.Host))
 }
 
-// account chooses the cluster's key. Its earlier one is empty if the cluster is new.
-func (a Access) account(earlierKey string) node.Account {
-	development := account.Development()
-	wellKnown := base64.StdEncoding.EncodeToString(development.Keys[0])
-	key, exposed := cmp.Or(earlierKey, wellKnown), a.Listen != "" && !net.ParseIP(a.Listen).IsLoopback()
+// key chooses the cluster's first key. Its earlier one is empty if the cluster is new.
+func (a Access) key(earlier string) string {
+	wellKnown := base64.StdEncoding.EncodeToString(account.Development().Keys[0])
+	key, exposed := cmp.Or(earlier, wellKnown), a.Listen != "" && !net.ParseIP(a.Listen).IsLoopback()
 	switch {
 	case a.EmulatorKey:
-		key = wellKnown
+		return wellKnown
 	case exposed && key == wellKnown:
-		key = newKey()
+		return newKey()
 	}
-	return node.Account{Name: development.Name, Keys: []string{key}, ExposeEmulatorKey: a.EmulatorKey}
+	return key
+}
+
+// account is for the nodes' files. Those can give a key only to a new cluster, so settleKey changes that of any other.
+func (a Access) account(earlierKey string) node.Account {
+	return node.Account{Name: account.Development().Name, Keys: []string{cmp.Or(earlierKey, a.key(""))}, ExposeEmulatorKey: a.EmulatorKey}
+}
+
+// settleKey gives the account of a running cluster the key that a calls for, and returns its keys. Until
+// then the emulator's key is good on loopback only. A secondary keeps the keys of its primary.
+func (a Access) settleKey(ctx context.Context, cluster *admin.Cluster) (first, second string, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client, err := admin.Connect(cluster)
+	if err != nil {
+		return "", "", err
+	}
+	defer client.Close()
+	registry, err := client.Accounts(ctx)
+	if err != nil {
+		return "", "", err
+	}
+	rows, err := account.Load(ctx, registry.Executor, account.Snapshot{})
+	if err != nil {
+		return "", "", err
+	}
+	own, found := rows.Find(cluster.Account, registry.Configured)
+	if !found {
+		return "", "", fmt.Errorf("the cluster has no account %s", cluster.Account)
+	}
+	encode := base64.StdEncoding.EncodeToString
+	first, second = encode(own.Keys[0]), encode(own.Keys[1])
+	if wanted := a.key(first); wanted != first && rows.LinkOf(own.Name).Standing.Role.TakesWrites() {
+		key, _ := base64.StdEncoding.DecodeString(wanted)
+		_, err = registry.SetKey(ctx, own.Name, 0, key)
+		first = wanted
+	}
+	return first, second, err
 }
 
 // open gives the planned nodes their addresses for clients and, with TLS, their certificates.

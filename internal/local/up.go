@@ -59,6 +59,10 @@ func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admi
 	if err == nil {
 		err = awaitServing(ctx, cluster, log)
 	}
+	var key, secondKey string
+	if err == nil {
+		key, secondKey, err = options.settleKey(ctx, cluster)
+	}
 	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -68,7 +72,7 @@ func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admi
 		log.Warn("the cluster's calendar may be behind: see strake status", "error", err)
 	}
 	announced := *cluster
-	if err := Update(&announced, func() error { return nil }); err != nil {
+	if err := Update(&announced, func() error { announced.SetKeys(key, secondKey); return nil }); err != nil {
 		return err
 	}
 	suggestFinalize(&announced, log)

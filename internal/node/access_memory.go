@@ -88,5 +88,5 @@ func (p *process) addAccessMemory(accounts account.Registry) (_ *account.Memory,
 	saveAccounts := func(known map[string]account.Remembered) { save(func() { stored.Accounts = known }) }
 	saveNotes := func(notes map[string][]withdrawal.Note) { save(func() { stored.Withdrawals = notes }) }
 	isRemoved := func(node string) bool { return p.membership.Current().Removes(node) }
-	return &account.Memory{Registry: accounts, Node: p.config.ID, Log: p.log, IsRemoved: isRemoved, Known: stored.Accounts, Save: saveAccounts}, withdrawal.File{Node: p.config.ID, IsRemoved: isRemoved, Saved: stored.Withdrawals, Save: saveNotes}, awaitSaved
+	return &account.Memory{Registry: accounts, Log: p.log, Known: stored.Accounts, Save: saveAccounts}, withdrawal.File{Node: p.config.ID, IsRemoved: isRemoved, Saved: stored.Withdrawals, Save: saveNotes}, awaitSaved
 }

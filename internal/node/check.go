@@ -58,7 +58,6 @@ func (c *Config) check() error {
 		need(c.AdminToken != "" || listen.IsLoopback(), "admin_token must be set, unless network.listen is a loopback address"),
 		need(members == 3 || members == 5, "coordinators.seats must list 3 or 5 coordinators, not %d", members),
 		need(!c.Has(admin.Coordinator) || c.Coordinators.Index(c.ID) >= 0, "%s is a coordinator, but not among coordinators.seats", c.ID),
-		need(!c.Has(admin.Frontend) || len(c.Accounts) > 0, "a front-end needs an account"),
 	}
 	if _, err := rest.ParseTrustedProxies(c.TrustedProxies); err != nil {
 		problems = append(problems, fmt.Errorf("trusted_proxies: %w", err))
@@ -66,9 +65,10 @@ func (c *Config) check() error {
 	for _, p := range c.Ports() {
 		problems = append(problems, need(p.Number > 0 && p.Number < 1<<16, "network.%s must be between 1 and 65535", p.Name))
 	}
-	for _, a := range c.Accounts {
+	for i, a := range c.Accounts {
 		_, err := a.decode()
-		problems = append(problems, err)
+		isRepeated := slices.ContainsFunc(c.Accounts[:i], func(earlier Account) bool { return earlier.Name == a.Name })
+		problems = append(problems, err, need(!isRepeated, "the account %s is listed twice", a.Name))
 	}
 	if t := c.TLS; t != nil {
 		problems = append(problems,

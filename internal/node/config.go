@@ -91,7 +91,8 @@ type Config struct {
 	AccessLog *accesslog.Config `toml:"access_log,omitempty"`
 	// Without this table no spans are exported.
 	Tracing *otlp.Config `toml:"tracing,omitempty"`
-	// A front-end needs one account to start from. Keys that are rotated later are kept in the cluster, and take the place of these.
+	// A front-end creates each of these accounts with these keys, unless the cluster has or had it. After that only `strake account rotate`
+	// changes a key, and a front-end does not start with one that the account never had.
 	Accounts []Account `toml:"accounts,omitempty"`
 	// Where to look first. A node learns of changes by itself, and keeps them in its disk's label, so leave these to the commands.
 	Coordinators coordinator.Membership `toml:"coordinators" comment:"Where to look first. Nodes learn of replacements by themselves."`
@@ -156,7 +157,7 @@ type TLS struct {
 	IssuerFile string `toml:"issuer_file,omitempty" comment:"The certificate and key with which a coordinator issues those."`
 }
 
-// Account is a storage account that the front-end knows from the start.
+// Account is a storage account with its first keys.
 type Account struct {
 	// The storage account. It is required.
 	Name string `toml:"name"`

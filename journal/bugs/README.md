@@ -548,7 +548,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | fixed |
 | [alias-blocks-import](alias-blocks-import.md) | An import never copied the blob `/a` beside the Data Lake path `a`. | fixed |
 | [full-disk-stops-leaderless-writes](full-disk-stops-leaderless-writes.md) | While no coordinator leads, one account can fill a disk and stop the others' writes. | **open** |
-| [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md) | A replaced key can return while a front-end that has the later one is down. | **open** |
+| [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md) | A replaced key could return while a front-end that had the later one was down. | fixed |
 | [lost-bytes-refuse-upload](lost-bytes-refuse-upload.md) | An upload in blocks could not replace a restored blob that had lost bytes. | fixed |
 | [small-blocks-fail-import](small-blocks-fail-import.md) | A final import failed on a blob of very many small blocks. | fixed |
 | [copy-lowers-metadata](copy-lowers-metadata.md) | A copy from outside put the names of metadata in lower case. | fixed |

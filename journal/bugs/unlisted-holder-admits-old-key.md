@@ -1,4 +1,4 @@
-# unlisted-holder-admits-old-key: a replaced key can return while a front-end that has the later one is down
+# unlisted-holder-admits-old-key: a replaced key could return while a front-end that had the later one was down
 
 ## How it showed
 
@@ -8,12 +8,18 @@ An independent test on real processes replaced a configured key at six front-end
 
 ## Cause
 
-The account's row lists only five holders of a key (`maxHolders`, in `internal/object/account/key_holders.go`). A front-end that is down cannot take the place of one that leaves the list, so nothing records that it has the later key.
+The account's row listed only five holders of a key. A front-end that was down could not take the place of one that left the list, so nothing recorded that it had the later key.
+Behind that, keys had two sources, and no rule can order an edit against an old file.
 
 ## Fix
 
-It is open, and there was no time to try a fix.
+An edit replaces no key any more. A file only seeds an account, and one that disagrees stops its node. [Keys have one home](../one-home-for-keys.md) has the options, the wrong guesses and the step from format 8.
+The history of edits, the holders, the watcher and their model test are deleted. What reads 0.8.0's record of them lies in `internal/object/account/seed_format8.go`.
 
 ## Tests
 
-`test/known/scripts/calls/unlisted-holder-admits-old-key.py` shows it.
+`TestAFileOnlySeedsAnAccount`, `TestNoFileBringsBackAKey` and the others in `internal/object/account/seed_test.go`. On real processes: `TestOnlyACommandChangesAKey`, `TestAnUpgradeStopsNoKeyAndBringsNoneBack` and `TestUpChangesTheKeyOfAClusterThatHasRun`.
+
+## Cost
+
+It breaks the documented way of replacing a key in `node.toml`. Nodes of 0.8.0 keep the bug until they are upgraded.

@@ -83,6 +83,25 @@ func TestUpListensBeyondLoopbackWithAFreshKey(t *testing.T) {
 	must.Get(first.Blobs.CreateContainer(t.Context(), "kept", nil))
 }
 
+func TestUpChangesTheKeyOfAClusterThatHasRun(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 3})
+	wellKnown := c.Key
+	restart := func(flags ...string) string {
+		c.Stop()
+		c.UpWith(cluster.Binary(t), flags...)
+		return c.Key
+	}
+	fresh := restart("--listen", "0.0.0.0", "--host", "127.0.0.2")
+	c.ExpectKeys(map[string]bool{fresh: true})
+	c.ExpectKeys(map[string]bool{wellKnown: false})
+	if key := restart(); key != fresh {
+		t.Error("a plain start has changed the key")
+	}
+	restart("--emulator-key")
+	c.ExpectKeys(map[string]bool{fresh: false, wellKnown: true})
+}
+
 func TestVersion(t *testing.T) {
 	if flag, command := must.Get(cluster.Run(t, "--version")), must.Get(cluster.Run(t, "version")); flag != command {
 		t.Errorf("--version gives %q, and version %q", flag, command)

@@ -63,10 +63,8 @@ type Config struct {
 	Executor partition.Executor
 	Accounts []account.Account // Those from the node's configuration.
 
-	// CheckAccounts, if set, must succeed before anybody is admitted by a snapshot. What it returns takes the place of Accounts.
-	CheckAccounts func(context.Context, account.Snapshot) ([]account.Account, error)
-	// IsCheckDue, if set, says when that must be done again for accounts that have not changed.
-	IsCheckDue func(account.Snapshot) bool
+	// CheckAccounts, if set, must succeed before anybody is admitted by a snapshot.
+	CheckAccounts func(context.Context, account.Snapshot) error
 
 	// Rules looks up a resource's rules. One that does not exist has none. An anonymous look-up is not charged to the account.
 	Rules func(ctx context.Context, of Resource, anonymous bool) (Rules, error)

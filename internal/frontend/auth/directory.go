@@ -39,8 +39,7 @@ type directory struct {
 	clock      *clock.Deadline
 	log        *slog.Logger
 	format6    Format6
-	check      func(context.Context, account.Snapshot) ([]account.Account, error)
-	isCheckDue func(account.Snapshot) bool
+	check      func(context.Context, account.Snapshot) error
 
 	current atomic.Pointer[view]
 	asks    atomic.Uint64 // How many views have been asked for.
@@ -91,7 +90,7 @@ type keyring struct {
 func newDirectory(config Config) *directory {
 	d := &directory{
 		executor: config.Executor, configured: config.Accounts, format: config.Format, clock: config.Clock, log: config.Log,
-		format6: config.Format6, check: config.CheckAccounts, isCheckDue: config.IsCheckDue, wanted: make(chan struct{}, 1),
+		format6: config.Format6, check: config.CheckAccounts, wanted: make(chan struct{}, 1),
 	}
 	d.current.Store(&view{replaced: make(chan struct{})})
 	return d
@@ -102,7 +101,7 @@ func (d *directory) usable(v *view) bool { return v.accounts != nil && !d.hasExp
 func (d *directory) run(ctx context.Context) {
 	for failing := false; ; {
 		err := d.load(ctx)
-		if err == errJumped { // As it does at a process's first contact with the cluster.
+		for retries := 0; retries < 2 && (err == errJumped || err == account.ErrSeeded); retries++ { // Either may happen as a process starts.
 			err = d.load(ctx)
 		}
 		if err != nil && !failing && ctx.Err() == nil {
@@ -145,14 +144,13 @@ func (d *directory) load(ctx context.Context) error {
 	if d.clock.Jumped()-fresh.jumped > partition.JumpTolerance { // The snapshot's time may or may not include the jump.
 		return errJumped
 	}
-	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version || fresh.finalized != old.finalized || d.isCheckDue != nil && d.isCheckDue(fresh.snapshot) {
-		configured := d.configured
+	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version || fresh.finalized != old.finalized || fresh.snapshot.Format() != old.snapshot.Format() {
 		if d.check != nil {
-			if configured, err = d.check(ctx, fresh.snapshot); err != nil {
+			if err := d.check(ctx, fresh.snapshot); err != nil {
 				return err
 			}
 		}
-		fresh.reindex(configured)
+		fresh.reindex(d.configured)
 	}
 	d.contact.note()
 	d.current.Store(fresh)

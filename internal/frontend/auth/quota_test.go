@@ -32,6 +32,10 @@ func (c whileLed) Call(ctx context.Context, method rpc.Method, head, body []byte
 
 // runWarden watches a cluster that has so much room, and in which the development account holds so much.
 func (w *world) runWarden(capacityBytes int64, held *atomic.Int64, adjust ...func(*account.Deputy)) {
+	configured := account.NewConfiguration(w.store, w.registry.Configured, nil, slog.New(slog.DiscardHandler))
+	if err := configured.Check(w.t.Context(), must.Get(account.Load(w.t.Context(), w.store, account.Snapshot{}))); err != account.ErrSeeded {
+		w.t.Fatal(err)
+	}
 	endpoint := rpc.NewEndpoint("leader", rpctest.NewNetwork().Host("leader"), nil)
 	term := new(coordinatortest.Memory).Begin(w.t.Context())
 	account.NewRegisterService(endpoint).Standby().Lead(term, term.Sync)

@@ -1,7 +1,7 @@
 // Package account keeps the storage accounts, their keys and grants, their quotas, what they keep and expire, and the trusted issuers.
 //
-// An account comes from the nodes' configuration, or from a row under one
-// partition key of its own. A row may also replace a configured account's keys.
+// Each account is a row, and all lie under one partition key. A command creates
+// the row, or a front-end seeds it from its configuration: see seed.go.
 //
 // Invariants:
 //  1. A name holds no "/", so no account's keys lie among another's.
@@ -15,7 +15,6 @@
 package account
 
 import (
-	"bytes"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -27,12 +26,6 @@ import (
 	"strake/internal/object/blob"
 	"strake/internal/oidc"
 )
-
-// KeyCount is the number of keys, so that clients can use one while another is replaced.
-const KeyCount = 2
-
-// KeyName is what operators call a key, counting from 0.
-func KeyName(slot int) string { return fmt.Sprint("key", slot+1) }
 
 // Account is a name and the keys that may sign for it.
 type Account struct {
@@ -56,9 +49,7 @@ type Account struct {
 	CopySources      []string            `cbor:"CopySources,omitempty"` // The outside origins that copies may fetch from.
 	Link             *Link               `cbor:"Link,omitempty"`
 
-	// FormerKeys are those that a front-end's configuration has had and lost, even if it has them again. Only its own answer has any, from format 8.
-	FormerKeys []fingerprint `cbor:"FormerKeys,omitempty"`
-	// RefusedKeys are those of its configuration by which it admits nobody, since another has replaced them. The same goes for these.
+	// RefusedKeys are those of its configuration by which a front-end of 0.8.0 admits nobody. Only its own answer has any.
 	RefusedKeys []fingerprint `cbor:"RefusedKeys,omitempty"`
 
 	Grantors []Grantor `cbor:"Grantors,omitempty"` // It needs format 8.
@@ -89,7 +80,7 @@ func CheckName(name string) error {
 type record struct {
 	Name    string           `cbor:"Name"`
 	Keys    [KeyCount][]byte `cbor:"Keys"`
-	Amends  bool             `cbor:"Amends"`  // It only adds to a configured account, and replaces some of its keys.
+	Amends  bool             `cbor:"Amends"`  // It is no account yet: it adds to a configured one, and may replace its keys.
 	Deleted int64            `cbor:"Deleted"` // When, in Unix seconds of run time; or 0.
 	Quota   int64            `cbor:"Quota"`
 	Full    bool             `cbor:"Full"`
@@ -120,6 +111,10 @@ type record struct {
 
 	KeyEdits    [KeyCount]keyEdits `cbor:"KeyEdits,omitzero"`
 	Memberships []Membership       `cbor:"Memberships,omitempty"`
+
+	// These need format 9.
+	Seeded     [KeyCount]bool `cbor:"Seeded,omitzero"`      // The key is still the one that a configuration gave.
+	FormerKeys []fingerprint  `cbor:"FormerKeys,omitempty"` // They admit nobody, and configurations may still name them.
 }
 
 // withSettings returns an account with all that the record says of it, but for its keys.
@@ -146,30 +141,28 @@ type Snapshot struct {
 // Format is the cluster's as far as the rows' owner knew, for a caller that knows it to be at least 7.
 func (s Snapshot) Format() format.Version { return max(s.format, format.V7) }
 
-// Accounts combines the rows with the configured accounts, in the order of their names.
+// Accounts returns the accounts in the order of their names. A configured one counts until its row has been seeded.
 func (s Snapshot) Accounts(configured []Account) []Account {
 	var accounts []Account
-	issuers := s.Issuers()
-	for _, a := range configured {
-		keys := make([][]byte, KeyCount)
-		copy(keys, a.Keys)
-		if r, found := s.find(a.Name); found && r.Deleted == 0 { // An account that is added to the configuration stays the one that it was.
-			a = r.withoutForeignGrants(issuers).withSettings(a)
-			for slot, key := range r.Keys {
-				if len(key) > 0 {
-					keys[slot] = key
-				}
-			}
-		}
-		a.Keys = keys
-		a.LoopbackOnly = a.LoopbackOnly || !a.ExposeEmulatorKey && a.HasEmulatorKey()
+	issuers, exposed := s.Issuers(), map[string]bool{}
+	add := func(r record, a Account) {
+		a = r.withoutForeignGrants(issuers).withSettings(a)
+		a.LoopbackOnly = a.HasEmulatorKey() && !exposed[a.Name]
 		accounts = append(accounts, a)
 	}
+	for _, a := range configured {
+		exposed[a.Name] = a.ExposeEmulatorKey
+		if r, _ := s.find(a.Name); r.awaitsSeed() {
+			if r.Deleted != 0 {
+				r = record{}
+			}
+			keys := r.keysWith(a)
+			add(r, Account{Name: a.Name, Keys: keys[:]})
+		}
+	}
 	for _, r := range s.records {
-		if !r.Amends && r.Deleted == 0 && !includes(configured, r.Name) {
-			a := r.withoutForeignGrants(issuers).withSettings(Account{Name: r.Name, Keys: r.Keys[:]})
-			a.LoopbackOnly = a.Link != nil && a.HasEmulatorKey() // It may have come from the other site's configuration.
-			accounts = append(accounts, a)
+		if !r.Amends && r.Deleted == 0 {
+			add(r, Account{Name: r.Name, Keys: r.Keys[:]})
 		}
 	}
 	slices.SortFunc(accounts, func(a, b Account) int { return strings.Compare(a.Name, b.Name) })
@@ -206,7 +199,7 @@ func (s Snapshot) Find(name string, configured []Account) (Account, bool) {
 
 // HasEmulatorKey reports whether one of the keys is the well-known one.
 func (a Account) HasEmulatorKey() bool {
-	return slices.ContainsFunc(a.Keys, func(key []byte) bool { return bytes.Equal(key, Development().Keys[0]) })
+	return hasKey(a.Keys, Development().Keys[0])
 }
 
 // RunTime is that of the rows' range when they were read.

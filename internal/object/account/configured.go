@@ -21,18 +21,18 @@ var (
 )
 
 // ServeFrontend has a front-end tell which accounts its configuration names, and read the rows again, save its Memory or store the uses of keys when it is asked to.
-func ServeFrontend(endpoint *rpc.Endpoint, configured func() []Account, reload, storeKeyUse, awaitSaved func(context.Context) error) {
+func ServeFrontend(endpoint *rpc.Endpoint, configuration *Configuration, reload, storeKeyUse, awaitSaved func(context.Context) error) {
 	askToRemember.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
 		return rpc.None{}, cmp.Or(reload(ctx), awaitSaved(ctx))
 	})
 	askForKeyUse.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) { return rpc.None{}, storeKeyUse(ctx) })
-	askConfigured.Serve(endpoint, func(context.Context, rpc.None) ([]Account, error) { return configured(), nil })
+	askConfigured.Serve(endpoint, func(ctx context.Context, _ rpc.None) ([]Account, error) { return configuration.Accounts(ctx) })
 	askToReload.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) { return rpc.None{}, reload(ctx) })
 }
 
-// Spread has the front-ends read the accounts again. One that does not answer follows as after any change, or stops serving.
-func Spread(ctx context.Context, frontends []rpc.Caller) {
-	askAll(ctx, askToReload, reloadTimeout, frontends)
+// Spread has the front-ends read the accounts again, and returns how many did not. Those follow as after any change, or stop serving.
+func Spread(ctx context.Context, frontends []rpc.Caller) (silent int) {
+	return askAll(ctx, askToReload, reloadTimeout, frontends)
 }
 
 // Remembering returns a Registry, and what must follow its changes. If any has ended a credential, that has the
@@ -66,55 +66,22 @@ func askAll(ctx context.Context, procedure rpc.Procedure[rpc.None, rpc.None], ti
 	return int(failures.Load())
 }
 
-// AskConfigured returns the configured accounts of those front-ends that answer. Where they differ, the first prevails that is from no old file.
+// AskConfigured returns the configured accounts of those front-ends that answer. Where they differ, the first prevails that has no refused key.
 func AskConfigured(ctx context.Context, frontends []rpc.Caller) []Account {
-	answers := askEachConfigured(ctx, frontends)
+	answers, _ := askEachConfigured(ctx, frontends)
 	all := slices.Concat(answers...)
 	slices.SortStableFunc(all, func(a, b Account) int { return len(a.RefusedKeys) - len(b.RefusedKeys) })
-	return Union(append(withoutOldFiles(answers, func(Account) bool { return false }), all)...)
+	return Union(all)
 }
 
-// withoutOldFiles takes each front-end's answer. It leaves out an account that has a key which any of them refuses. So it does
-// if any has replaced the key, or wasReplaced says so, unless most of them have the same keys. Of the rest it
-// keeps the most common, since nobody remembers a key that was replaced before format 8.
-func withoutOldFiles(answers [][]Account, wasReplaced func(Account) bool) (left [][]Account) {
-	former, refused, holders := map[string][]fingerprint{}, map[string][]fingerprint{}, map[fingerprint]int{}
-	for _, a := range slices.Concat(answers...) {
-		if len(a.RefusedKeys) == 0 { // An old file replaces nothing.
-			former[a.Name] = append(former[a.Name], a.FormerKeys...)
-		}
-		refused[a.Name] = append(refused[a.Name], a.RefusedKeys...)
-		holders[fingerprintOf(a.Name, a.Keys)]++
-	}
-	isOld := func(a Account) bool {
-		replaced := wasReplaced(a)
-		for slot, key := range a.Keys {
-			if slices.Contains(refused[a.Name], keyFingerprint(slot, key)) {
-				return true
-			}
-			replaced = replaced || len(key) > 0 && slices.Contains(former[a.Name], keyFingerprint(slot, key))
-		}
-		return replaced && 2*holders[fingerprintOf(a.Name, a.Keys)] <= len(answers)
-	}
-	most := map[string]int{}
-	for _, a := range slices.DeleteFunc(slices.Concat(answers...), isOld) {
-		most[a.Name] = max(most[a.Name], holders[fingerprintOf(a.Name, a.Keys)])
-	}
-	isOutvoted := func(a Account) bool { return isOld(a) || holders[fingerprintOf(a.Name, a.Keys)] < most[a.Name] }
-	for _, configured := range answers {
-		left = append(left, slices.DeleteFunc(slices.Clone(configured), isOutvoted))
-	}
-	return left
-}
-
-func askEachConfigured(ctx context.Context, frontends []rpc.Caller) [][]Account {
-	answers := make([][]Account, len(frontends))
+func askEachConfigured(ctx context.Context, frontends []rpc.Caller) ([][]Account, []error) {
+	answers, errs := make([][]Account, len(frontends)), make([]error, len(frontends))
 	var asking sync.WaitGroup
 	for i, frontend := range frontends {
-		asking.Go(func() { answers[i], _ = askConfigured.CallWithin(ctx, askTimeout, frontend, rpc.None{}) })
+		asking.Go(func() { answers[i], errs[i] = askConfigured.CallWithin(ctx, askTimeout, frontend, rpc.None{}) })
 	}
 	asking.Wait()
-	return answers
+	return answers, errs
 }
 
 // Union returns the first account of each name.

@@ -1,8 +1,6 @@
 package account
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,16 +10,6 @@ import (
 	"strake/internal/object/access"
 	"strake/internal/oidc"
 )
-
-// fingerprint names one of the things by which a record admits somebody, and does not reveal it.
-type fingerprint uint64
-
-func fingerprintOf(parts ...any) fingerprint {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
-	return fingerprint(binary.BigEndian.Uint64(sum[:]))
-}
-
-func keyFingerprint(slot int, key []byte) fingerprint { return fingerprintOf(KeyName(slot), key) }
 
 // keepCredentials withdraws each of the record's credentials that keep does not accept.
 func (r *record) keepCredentials(keep func(fingerprint) bool, fresh func() []byte) {

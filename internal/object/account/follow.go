@@ -49,6 +49,9 @@ func (r record) checkReplaces(old record) error {
 	if refusal == nil || r.FollowedTerm > old.FollowedTerm || r.FollowedVersion > old.FollowedVersion || r.Corrections > old.Corrections {
 		return nil
 	}
+	if old.Amends && !r.Amends { // It is being seeded with the keys that its front-ends have been admitting.
+		old.Keys = r.Keys
+	}
 	for _, a := range old.Assignments {
 		if !r.hasGrantsOf(a.Issuer) && old.hasGrantsOf(a.Issuer) {
 			old = old.withoutGrantsOf(a.Issuer)

@@ -53,7 +53,7 @@ func TestASecondaryRefusesEveryChangeThatItsPrimaryWouldUndo(t *testing.T) {
 
 // A setting that is added to an account must be added to withSettings and to takeShared.
 func TestEverySharedSettingReachesTheSecondary(t *testing.T) {
-	local := []string{"Name", "Keys", "LoopbackOnly", "Full", "ExposeEmulatorKey", "Link", "FormerKeys", "RefusedKeys"}
+	local := []string{"Name", "Keys", "LoopbackOnly", "Full", "ExposeEmulatorKey", "Link", "RefusedKeys"}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Account]()) {
 		if slices.Contains(local, field.Name) {
 			continue

@@ -33,7 +33,7 @@ type Link struct {
 	Peers     []string `cbor:"Peers"`     // The account's Blob endpoints at the other site.
 	Authority []byte   `cbor:"Authority"` // The certificates, in PEM, by which to trust those. If empty, the machine's are used.
 
-	// ConfiguredKeys are those in the configuration of the primary's front-ends. See KeyWatch.
+	// ConfiguredKeys are those in the configuration of the primary's front-ends, until format 9. See NoteConfiguredKeys.
 	ConfiguredKeys [][]byte `cbor:"ConfiguredKeys"`
 
 	// These two outlast the link.
@@ -50,7 +50,7 @@ type LinkFormat8 struct {
 	RevokedKeys []string `cbor:"RevokedKeys,omitempty"` // Those of the certificates of the other site's removed nodes.
 	Untold      *Removal `cbor:"Untold,omitempty"`      // This site's removed nodes, until the other has heard of them.
 
-	FormerKeys []fingerprint `cbor:"FormerKeys,omitempty"` // One for each of the latest values of ConfiguredKeys that have been replaced.
+	FormerKeys []fingerprint `cbor:"FormerKeys,omitempty"` // Only 0.8.0 uses them.
 
 	// These outlast the link.
 	Skew        partition.Skew `cbor:"Skew,omitzero"`

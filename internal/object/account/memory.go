@@ -3,13 +3,11 @@ package account
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"log/slog"
 	"maps"
 	"reflect"
 	"slices"
-	"sync/atomic"
 
 	"strake/internal/format"
 	"strake/internal/object/catalog"
@@ -17,21 +15,14 @@ import (
 )
 
 // Memory is what a front-end keeps of the accounts' credentials across its restarts. With that it withdraws again what a forced
-// recovery or a forced seal has brought back, and sees that a key has been replaced in its configuration. It is for one goroutine.
+// recovery or a forced seal has brought back. It is for one goroutine.
 type Memory struct {
 	Registry Registry
-	Node     string // The front-end's ID.
 	Log      *slog.Logger
-
-	IsRemoved func(node string) bool // It may be nil.
 
 	// Known is replaced, and never changed. Save is given each new one, and must not block.
 	Known map[string]Remembered
 	Save  func(map[string]Remembered)
-
-	isServing bool // Admit has succeeded since the node started.
-
-	refused atomic.Pointer[map[string][]fingerprint] // Each account's RefusedKeys.
 }
 
 // Remembered describes one record, and holds no secret.
@@ -43,7 +34,7 @@ type Remembered struct {
 	FollowedTerm    uint32 `json:"followed_term,omitzero"`
 	FollowedVersion uint64 `json:"followed_version,omitzero"`
 
-	// Configured are the keys of the node's configuration, and Former its earlier ones. Overridden are those that it has had while the row had others.
+	// Only 0.8.0 writes these.
 	Configured [KeyCount]fingerprint   `json:"configured,omitzero"`
 	Former     [KeyCount][]fingerprint `json:"former,omitzero"`
 	Overridden [KeyCount][]fingerprint `json:"overridden,omitzero"`
@@ -85,39 +76,7 @@ func (m *Memory) remember(r record) Remembered {
 		known.AccessVersion, known.Credentials = r.AccessVersion, r.credentials()
 		known.FollowedTerm, known.FollowedVersion = r.FollowedTerm, r.FollowedVersion
 	}
-	for slot := 0; slot < KeyCount && includes(m.Registry.Configured, r.Name); slot++ {
-		key := keyFingerprint(slot, keyAmong(m.Registry.Configured, r.Name, slot))
-		had := known.Configured[slot]
-		edited := had != 0 && had != key
-		if edited && !slices.Contains(known.Former[slot], had) {
-			known.Former[slot] = append(slices.Clip(known.Former[slot]), had)
-		}
-		known.Configured[slot] = key
-		known.Overridden[slot] = slices.DeleteFunc(slices.Clone(known.Overridden[slot]), func(f fingerprint) bool { return f == key })
-		if m.isOverridden(r, slot, key) {
-			known.Overridden[slot] = append(known.Overridden[slot], key)
-			if (edited || len(r.Keys[slot]) == 0 && !m.isServing) && len(keyAmong(m.Registry.Configured, r.Name, slot)) > 0 {
-				m.Log.Warn("a key in this node's configuration admits nobody, since the cluster has another; strake account keys shows that", "account", r.Name, "key", KeyName(slot))
-			}
-		}
-	}
 	return known
-}
-
-// withFormerKeys returns the node's accounts.
-func (m *Memory) withFormerKeys() []Account {
-	accounts := slices.Clone(m.Registry.Configured)
-	for i, a := range accounts {
-		known := m.Known[a.Name]
-		for slot, had := range known.Configured {
-			a.FormerKeys = append(a.FormerKeys, known.Former[slot]...)
-			if had != 0 && had != keyFingerprint(slot, keyAmong(accounts, a.Name, slot)) {
-				a.FormerKeys = append(a.FormerKeys, had)
-			}
-		}
-		accounts[i] = a
-	}
-	return accounts
 }
 
 // withdrawAgain is for a record that has gone back.
@@ -150,11 +109,6 @@ func (m *Memory) correct(s Snapshot, r record) (_ record, changed bool, reason s
 	case r.AccessVersion < m.Known[r.Name].AccessVersion:
 		r, changed, reason = m.withdrawAgain(s, r), true, "an account has gone back to an earlier state; what had been withdrawn since is withdrawn again, and strake account keys shows its keys"
 	}
-	changed = m.dropLeavers(&r, s.now) || changed
-	if includes(m.Registry.Configured, r.Name) {
-		edited, why := m.followEdits(&r)
-		changed, reason = changed || edited, cmp.Or(why, reason)
-	}
 	return r, changed, reason
 }
 
@@ -177,10 +131,4 @@ func (m *Memory) storeCorrected(ctx context.Context, name string) error {
 		m.Log.Warn(reason, "account", name)
 	}
 	return cmp.Or(err, ErrCorrected)
-}
-
-func freshKey() []byte {
-	key := make([]byte, keyBytes)
-	rand.Read(key)
-	return key
 }

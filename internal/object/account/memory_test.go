@@ -24,7 +24,8 @@ func admitted(t *testing.T, m *Memory, name string) Account {
 	if errors.Is(m.Check(t.Context(), s), ErrCorrected) {
 		s = must.Get(Load(t.Context(), m.Registry.Executor, Snapshot{}))
 	}
-	a, _ := s.Find(name, must.Get(m.Admit(t.Context(), s)))
+	expect(t, m.Check(t.Context(), s), "")
+	a, _ := s.Find(name, m.Registry.Configured)
 	return a
 }
 
@@ -59,28 +60,6 @@ func TestWhatWasWithdrawnStaysSoWhenTheRowsGoBack(t *testing.T) {
 		}
 		if issuers := must.Get(Load(ctx, rows, Snapshot{})).Issuers(); len(issuers) != 1 || !reflect.DeepEqual(admitted(t, behind, name), after) {
 			t.Errorf("%s: the issuers are %v, or the front-ends disagree", name, issuers)
-		}
-	}
-}
-
-func TestAKeyThatIsReplacedInTheConfigurationEndsThoughTheRowHasACopy(t *testing.T) {
-	_, g := newRegistry()
-	m := newMemory(g)
-	startWith := func(key string) string {
-		m.Registry.Configured = []Account{{Name: "acme", Keys: [][]byte{[]byte(key)}}}
-		return string(admitted(t, m, "acme").Keys[0])
-	}
-	startWith("first")
-	expect(t, m.Registry.Import(t.Context(), Account{Name: "acme"}, nil, "restore"), "")
-	for _, step := range [][2]string{{"first", "first"}, {"second", "second"}, {"first", "first"}} {
-		if got := startWith(step[0]); got != step[1] {
-			t.Errorf("with %q in the configuration, the key is %q", step[0], got)
-		}
-	}
-	rotated := must.Get(m.Registry.Rotate(t.Context(), "acme", 0))
-	for _, key := range []string{"first", "third", string(rotated.Keys[0]), "first"} {
-		if startWith(key) != string(rotated.Keys[0]) {
-			t.Errorf("%q in the configuration has undone a rotation", key)
 		}
 	}
 }

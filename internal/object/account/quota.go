@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -103,8 +104,11 @@ func (w Warden) mark(ctx context.Context, s Snapshot, found weighing, capacityBy
 	return nil
 }
 
-// shared reports whether there is an account besides the configured one.
-func (s Snapshot) shared() bool { return len(s.Accounts(nil)) > 0 }
+// shared reports whether there is an account besides the cluster's own, which has no row before format 9.
+func (s Snapshot) shared() bool {
+	accounts := len(s.Accounts(nil))
+	return accounts > 1 || accounts == 1 && s.Format() < format.V9
+}
 
 func (s Snapshot) hasQuotas() bool {
 	return slices.ContainsFunc(s.records, func(r record) bool { return r.Quota > 0 || r.Full })

@@ -8,7 +8,6 @@ import (
 	"io"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
 	"strake/internal/object/settings"
@@ -16,7 +15,6 @@ import (
 )
 
 const (
-	keyBytes    = 64
 	maxRecords  = 10_000 // Every front-end holds them all.
 	maxAttempts = 8
 
@@ -29,7 +27,7 @@ const (
 type Registry struct {
 	Executor   partition.Executor
 	Announce   Announcer // Only format 6 needs one.
-	Configured []Account
+	Configured []Account // They count as accounts while no front-end has seeded their rows.
 	Served     []Account // As the front-ends' own configuration has them. Only a restore needs that.
 	Random     io.Reader // The source of keys: crypto/rand's Reader.
 
@@ -78,24 +76,6 @@ func (g Registry) Create(ctx context.Context, name string) (Account, error) {
 	})
 }
 
-// Rotate replaces one of an account's keys, counting from 0. The other stays good. The old key admits nothing once
-// Rotate has succeeded. If it fails with catalog.ErrNotInForce, it still returns the account with the new key.
-func (g Registry) Rotate(ctx context.Context, name string, slot int) (Account, error) {
-	if slot < 0 || slot >= KeyCount {
-		return Account{}, fmt.Errorf("an account has only %d keys", KeyCount)
-	}
-	return g.change(ctx, name, func(s Snapshot) (record, error) {
-		r, err := g.ownRecord(s, name)
-		if err == nil {
-			err = g.renew(&r, slot)
-		}
-		if s.Format() >= format.V8 {
-			r.KeyEdits[slot] = keyEdits{Rotated: keyFingerprint(slot, r.Keys[slot])}
-		}
-		return r, err
-	})
-}
-
 // SetQuota limits the bytes that an account may hold. With 0 it has the default again.
 func (g Registry) SetQuota(ctx context.Context, name string, bytes int64) (Account, error) {
 	return g.amend(ctx, name, func(r *record, _ time.Time) error {
@@ -138,7 +118,7 @@ func (g Registry) Delete(ctx context.Context, name string) error {
 	_, err := g.change(ctx, name, func(s Snapshot) (record, error) {
 		switch {
 		case includes(g.Configured, name):
-			return record{}, fmt.Errorf("the account %s is in the nodes' configuration; remove it there", name)
+			return record{}, fmt.Errorf("the account %s is the cluster's own, which its configuration names, and cannot be deleted", name)
 		case !includes(s.Accounts(nil), name):
 			return record{}, fmt.Errorf("there is no account %s", name)
 		case len(s.EventsOf(name).Watches()) > 0: // They may have events that are yet to be delivered.
@@ -165,6 +145,7 @@ func (g Registry) change(ctx context.Context, name string, decide func(Snapshot)
 			return Account{}, err
 		}
 		old, _ := s.find(name)
+		r.rememberKeysOf(old, s.Format())
 		r.AccessVersion = s.accessVersionOf(r, old)
 		err = s.store(ctx, g.Executor, g.Announce, r)
 		if _, overtaken := errors.AsType[*partition.Refusal](err); overtaken {
@@ -187,12 +168,6 @@ func (g Registry) change(ctx context.Context, name string, decide func(Snapshot)
 		return Account{}, err
 	}
 	return Account{}, errKeepsChanging
-}
-
-func (g Registry) renew(r *record, slot int) error {
-	r.Keys[slot] = make([]byte, keyBytes)
-	_, err := io.ReadFull(g.Random, r.Keys[slot])
-	return err
 }
 
 // ErrNotEmpty is wrapped by the error of a check that has found data in an account.

@@ -97,8 +97,7 @@ func (p Pair) checkCanFailOver(ctx context.Context) error {
 		return err
 	}
 	if len(p.From.Frontends) > 0 {
-		keys := account.KeyWatch{Frontends: func(context.Context) []rpc.Caller { return p.From.Frontends }}
-		if err := keys.Confirm(ctx, p.From.Accounts.Executor, first, p.Account); err != nil {
+		if err := account.NoteConfiguredKeys(ctx, p.From.Accounts.Executor, func() []rpc.Caller { return p.From.Frontends }, first, p.Account); err != nil {
 			return err
 		}
 	}

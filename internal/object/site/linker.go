@@ -55,7 +55,7 @@ func (l Linker) Run(ctx context.Context) {
 		for name := range known.Links() {
 			if !kept[name] {
 				kept[name] = true
-				syncing, telling := &keeper{Linker: l, name: name, keys: account.KeyWatch{Frontends: l.Frontends}}, &keeper{Linker: l, name: name}
+				syncing, telling := &keeper{Linker: l, name: name}, &keeper{Linker: l, name: name}
 				keepers.Go(func() { syncing.run(ctx, syncing.step) })
 				keepers.Go(func() { telling.run(ctx, telling.tell) })
 			}
@@ -69,7 +69,6 @@ type keeper struct {
 	name     string
 	known    account.Snapshot
 	link     account.Link
-	keys     account.KeyWatch
 	inForce  partition.Standing
 	skew     partition.Skew // It is in force too.
 	markedAt time.Time
@@ -182,7 +181,7 @@ func (k *keeper) sync(ctx context.Context) error {
 }
 
 func (k *keeper) sendAccount(ctx context.Context) error {
-	keysErr := k.keys.Confirm(ctx, k.Executor, k.known, k.name)
+	keysErr := account.NoteConfiguredKeys(ctx, k.Executor, func() []rpc.Caller { return k.Frontends(ctx) }, k.known, k.name)
 	if err := k.reload(ctx); err != nil {
 		return err
 	} else if k.link.Standing != k.inForce {

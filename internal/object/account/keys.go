@@ -1,0 +1,124 @@
+package account
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"strake/internal/format"
+)
+
+const (
+	// KeyCount is the number of keys, so that clients can use one while another is replaced.
+	KeyCount = 2
+
+	keyBytes = 64
+
+	// maxFormerKeys bounds a row's list of former keys. Files mostly name the first or the latest, so the middle goes.
+	maxFormerKeys = 256
+)
+
+// KeyName is what operators call a key, counting from 0.
+func KeyName(slot int) string { return fmt.Sprint("key", slot+1) }
+
+// fingerprint names a credential, and does not reveal it.
+type fingerprint uint64
+
+func fingerprintOf(parts ...any) fingerprint {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
+	return fingerprint(binary.BigEndian.Uint64(sum[:]))
+}
+
+func keyFingerprint(slot int, key []byte) fingerprint { return fingerprintOf(KeyName(slot), key) }
+
+func hasKey(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(k []byte) bool { return bytes.Equal(k, key) })
+}
+
+// keyAmong returns nil if no account has that name, or it has no such key.
+func keyAmong(accounts []Account, name string, slot int) []byte {
+	i := slices.IndexFunc(accounts, func(a Account) bool { return a.Name == name })
+	if i < 0 || slot >= len(accounts[i].Keys) {
+		return nil
+	}
+	return accounts[i].Keys[slot]
+}
+
+func freshKey() []byte {
+	key := make([]byte, keyBytes)
+	rand.Read(key)
+	return key
+}
+
+// Rotate replaces one of an account's keys, counting from 0, with a fresh one. The other stays good. The old key admits
+// nothing once Rotate has succeeded. If it fails with catalog.ErrNotInForce, it still returns the account with the new key.
+func (g Registry) Rotate(ctx context.Context, name string, slot int) (Account, error) {
+	return g.SetKey(ctx, name, slot, nil)
+}
+
+// SetKey is Rotate with a key that the operator has chosen, or with a fresh one if that is nil.
+func (g Registry) SetKey(ctx context.Context, name string, slot int, key []byte) (Account, error) {
+	if slot < 0 || slot >= KeyCount {
+		return Account{}, fmt.Errorf("an account has only %d keys", KeyCount)
+	}
+	return g.change(ctx, name, func(s Snapshot) (record, error) {
+		r, err := g.ownRecord(s, name)
+		r.Keys[slot], r.Seeded[slot] = key, false
+		if err == nil && key == nil {
+			err = g.renew(&r, slot)
+		}
+		if s.Format() < format.V9 {
+			r.KeyEdits[slot] = keyEdits{Rotated: keyFingerprint(slot, r.Keys[slot])}
+		}
+		return r, err
+	})
+}
+
+func (g Registry) renew(r *record, slot int) error {
+	r.Keys[slot] = make([]byte, keyBytes)
+	_, err := io.ReadFull(g.Random, r.Keys[slot])
+	return err
+}
+
+// knows reports whether the key is one of the record's, or has been.
+func (r record) knows(key []byte) bool {
+	for slot := range KeyCount {
+		if slices.Contains(r.FormerKeys, keyFingerprint(slot, key)) {
+			return true
+		}
+	}
+	return hasKey(r.Keys[:], key)
+}
+
+func (r *record) addFormerKeys(keys ...fingerprint) {
+	r.FormerKeys = slices.Clone(r.FormerKeys)
+	for _, key := range keys {
+		if !slices.Contains(r.FormerKeys, key) {
+			r.FormerKeys = append(r.FormerKeys, key)
+		}
+	}
+	if excess := len(r.FormerKeys) - maxFormerKeys; excess > 0 {
+		r.FormerKeys = slices.Delete(r.FormerKeys, maxFormerKeys/2, maxFormerKeys/2+excess)
+	}
+}
+
+// rememberKeysOf comes before r is stored in place of old. The former keys of a name outlast its account.
+func (r *record) rememberKeysOf(old record, in format.Version) {
+	if in < format.V9 && len(old.FormerKeys) == 0 && old.Seeded == [KeyCount]bool{} { // The rows' owner may have yet to hear of the row's format.
+		return
+	}
+	added := r.FormerKeys
+	r.FormerKeys = old.FormerKeys
+	r.addFormerKeys(added...)
+	for slot, key := range old.Keys {
+		if len(key) > 0 && !bytes.Equal(key, r.Keys[slot]) {
+			r.addFormerKeys(keyFingerprint(slot, key))
+			r.Seeded[slot] = false
+		}
+	}
+}
