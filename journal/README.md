@@ -137,6 +137,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [backups](backups.md) | A backup copies sealed extents as they are, a restore writes rows afresh, and pruning needs no lock. |
 | [second-site](second-site.md) | Rows are replicated through the outbox, roles are minimum versions, and a seed writes every row again. |
 | [rebuild](rebuild.md) | The managers' changes are mirrored to log extents in four racks before they are acted on, so the coordinators can lose every disk. |
+| [closed-accounts](closed-accounts.md) | A loss closes every account until an operator has kept or renewed its access, and front-ends remember nothing. |
 | [the-roster](the-roster.md) | Removed nodes and the cluster's format spread by gossip, with the list of coordinators. |
 
 ## Watching and checking

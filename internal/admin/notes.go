@@ -20,6 +20,8 @@ var (
 type Notes struct {
 	LastBackup   Backup   `cbor:"LastBackup"`
 	FullAccounts []string `cbor:"FullAccounts"` // Those whose writes are refused, in order.
+
+	ClosedAccounts []string `cbor:"ClosedAccounts,omitempty"` // Those that a loss has closed, in order.
 }
 
 // Backup is one that is complete. The zero value is none.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/membership"
+	"strake/internal/object/account"
+	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/mirror"
@@ -92,8 +95,19 @@ func (c *Client) StartedCoordinators(ctx context.Context) []CoordinatorState {
 	}
 }
 
-// Rebuild makes the coordinators go on from the state that was found, and returns once one of them leads. If it is interrupted it can be repeated.
-func (c *Client) Rebuild(ctx context.Context, found mirror.Finding) error {
+// LeastVersionOf returns partition.Tx.LeastVersion as it was in the state that was found.
+func LeastVersionOf(found mirror.Finding) (uint64, error) {
+	ordered, err := rangemanager.LeastVersionIn(found.State)
+	return max(ordered, (found.Order.Number-1)*coordinator.RecoveryStride), err
+}
+
+// Rebuild makes the coordinators go on from the state that was found, and returns once one of them leads. If it is interrupted it
+// can be repeated. The decision about access is installed with that state, so no interruption leaves the accounts closed.
+func (c *Client) Rebuild(ctx context.Context, found mirror.Finding, choice account.Choice) (d account.Decision, err error) {
+	before, err := LeastVersionOf(found)
+	if err = cmp.Or(err, found.State.Replay(d.Apply)); err != nil {
+		return d, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
 	var members []coordinator.Member
@@ -103,13 +117,15 @@ func (c *Client) Rebuild(ctx context.Context, found mirror.Finding) error {
 		}
 	}
 	if quorum := c.Membership.Current().Quorum(); len(members) < quorum {
-		return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(members))
+		return d, fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(members))
 	}
 	if found.Order.Number > coordinator.MaxRecovery {
-		return fmt.Errorf("nothing was changed, since this would be recovery number %d, and the last is %d", found.Order.Number, coordinator.MaxRecovery)
+		return d, fmt.Errorf("nothing was changed, since this would be recovery number %d, and the last is %d", found.Order.Number, coordinator.MaxRecovery)
 	}
 	found.Recovery = found.Order.Number
-	err := c.replaceState(ctx, members, found.Rebuild, found.Order)
+	d = d.AfterRebuild(before, found.Recovery*coordinator.RecoveryStride, choice)
+	found.State = found.State.With(d.Op())
+	err = c.replaceState(ctx, members, found.Rebuild, found.Order)
 	if err != nil { // Some may be halted, and the cluster may need them. Those that miss this resume by themselves, later.
 		resuming, cancel := context.WithTimeout(context.WithoutCancel(ctx), resumeTimeout)
 		defer cancel()
@@ -118,10 +134,10 @@ func (c *Client) Rebuild(ctx context.Context, found mirror.Finding) error {
 	for err == nil && c.AwaitLeader(ctx) != nil { // A large state takes a while to load.
 		states := c.Coordinators(ctx)
 		if hasLostPermit(states, members) || wait.Sleep(ctx, retryPause) != nil {
-			return fmt.Errorf("the rebuild is not finished, so run it again once a majority of the coordinators is up: %s", ExplainLeaderless(states))
+			return d, fmt.Errorf("the rebuild is not finished, so run it again once a majority of the coordinators is up: %s", ExplainLeaderless(states))
 		}
 	}
-	return err
+	return d, err
 }
 
 // hasLostPermit reports whether too few of the coordinators that were allowed to recover still can. A permit is kept only in memory.

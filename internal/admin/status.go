@@ -37,8 +37,9 @@ type Status struct {
 	Erasure   Erasure       `json:"erasure"`
 	Balancing bool          `json:"balancing"`
 
-	LastBackup   Backup   `json:"last_backup,omitzero"`
-	FullAccounts []string `json:"full_accounts,omitempty"`
+	LastBackup     Backup   `json:"last_backup,omitzero"`
+	FullAccounts   []string `json:"full_accounts,omitempty"`
+	ClosedAccounts []string `json:"closed_accounts,omitempty"`
 
 	EventBacklogs EventBacklogs `json:"event_backlogs"`
 	Sites         []SiteStatus  `json:"sites"`
@@ -187,7 +188,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	}
 	membership := c.Membership.Current()
 	s := Describe(c.Cluster.Nodes, membership, streams, partitions)
-	s.LastBackup, s.FullAccounts = notes.LastBackup, notes.FullAccounts
+	s.LastBackup, s.FullAccounts, s.ClosedAccounts = notes.LastBackup, notes.FullAccounts, notes.ClosedAccounts
 	if i := slices.Index(membership.Addrs(), c.Leader.Addr()); i >= 0 {
 		s.Leaders = Leaders{membership.Members[i].ID, membership.Members[i].ID}
 	}

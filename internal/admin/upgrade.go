@@ -116,6 +116,11 @@ func (c *Client) Finalize(ctx context.Context) (format.Version, error) {
 	}
 	membership := c.Membership.Current()
 	membership.Format = max(membership.Format, u.Next)
+	if u.Format < format.V9 && format.V9 <= u.Next {
+		if err := c.presumeConfirmed(ctx); err != nil {
+			return 0, err
+		}
+	}
 	if err := c.spread(ctx, membership); err != nil {
 		return 0, err
 	}

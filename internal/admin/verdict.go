@@ -68,6 +68,7 @@ var checks = []struct {
 	{"mirror-behind", Critical, mirrorBehind},
 	{"ranges-unserved", Critical, rangesUnserved},
 	{"rows-unreadable", Critical, rowsUnreadable},
+	{"accounts-closed", Critical, accountsClosed},
 	{"frontends-down", Critical, frontendsDown},
 	{"writes-forgotten", Degraded, writesForgotten},
 	{"replicas-unexplained", Degraded, replicasOrphaned},

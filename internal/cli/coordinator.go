@@ -11,6 +11,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/local"
+	"strake/internal/object/account"
 )
 
 func coordinatorCommand() *cobra.Command {
@@ -126,7 +127,7 @@ the cluster goes back to the metadata of the best of them, and ranges written si
 writes or fail to open. Extents made since are kept, and strake status then says writes-forgotten.
 Either way epochs and IDs jump, so that none is used twice.`,
 	}
-	return onCluster(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	return onCluster(cmd, goingBack(cmd, func(cmd *cobra.Command, client *admin.Client, choice account.Choice, _ []string) error {
 		// This comes first, since it may wait for nodes that are down, and the coordinators may find a leader meanwhile.
 		order, err := client.NextRecovery(cmd.Context())
 		if err != nil {
@@ -149,10 +150,14 @@ Either way epochs and IDs jump, so that none is used twice.`,
 			return err
 		}
 		if err := client.AwaitLeader(cmd.Context()); err != nil {
-			return err
+			return fmt.Errorf("%w; if one comes to lead all the same, run strake account reopen", err)
 		}
 		unfenced := memberIDs(client.FenceOldWriters(cmd.Context(), order.Number))
-		return report(cmd, map[string]any{"recovery": order.Number, "unfenced": unfenced},
-			"The coordinators have a leader again. %s Once every node is up, strake status says whether any writes were forgotten.", describeUnfenced(unfenced))
+		outcome, err := afterLoss(cmd.Context(), client, choice, nil)
+		if err != nil {
+			return fmt.Errorf("%w. %s", err, describeUnfenced(unfenced))
+		}
+		return report(cmd, map[string]any{"recovery": order.Number, "unfenced": unfenced, "access": outcome},
+			"The coordinators have a leader again. %s Once every node is up, strake status says whether any writes were forgotten.\n%s", describeUnfenced(unfenced), outcome.explain())
 	}))
 }

@@ -12,9 +12,8 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
+	"strake/internal/object/account"
 	"strake/internal/object/site"
-	"strake/internal/object/withdrawal"
-	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/mirror"
@@ -29,6 +28,8 @@ type rebuildReport struct {
 	UnknownNodes []string `json:"strangers"`
 	Unfenced     []string `json:"unfenced,omitempty"`
 	LinksNotKept string   `json:"links_not_kept,omitempty"`
+
+	Access accessOutcome `json:"access,omitempty"`
 }
 
 func rebuildCommand() *cobra.Command {
@@ -53,14 +54,22 @@ delete what it wrote, keep what they held before it, and rejoin.`,
 	dryRun := cmd.Flags().Bool("dry-run", false, "only read the storage nodes, which is harmless at any time")
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on even if the latest changes may be missing")
 	branch := cmd.Flags().String("branch", "", "if the nodes follow several branches, keep the one with this `ID` and abandon the others")
-	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	flags := addAccessFlags(cmd)
+	cmd.Long += "\n\nThat is only with --accept-data-loss. A rebuild that turns out not to need it changes no access."
+	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) (err error) {
+		var choice account.Choice
+		if *accepted && !*dryRun {
+			if choice, err = flags.choose(cmd, client); err != nil {
+				return err
+			}
+		}
 		found, err := client.ReadMirrorOfBranch(cmd.Context(), *branch)
 		if err != nil && len(found.Unread) > 0 {
 			return fmt.Errorf("%w; these could not be read: %s", err, strings.Join(memberIDs(found.Unread), ", "))
 		} else if err != nil {
 			return err
 		}
-		r := rebuildReport{!*dryRun, found.State.Last(), doubtAbout(found), memberIDs(found.Unread), memberIDs(found.UnknownNodes), nil, ""}
+		r := rebuildReport{Rebuilt: !*dryRun, LastChange: found.State.Last(), Doubt: doubtAbout(found), Unread: memberIDs(found.Unread), UnknownNodes: memberIDs(found.UnknownNodes)}
 		if r.Rebuilt && r.Doubt != "" && !*accepted {
 			remedy := "bring back " + strings.Join(r.Unread, ", ")
 			if found.Rivals != nil || len(found.Abandoned) > 0 {
@@ -70,7 +79,7 @@ delete what it wrote, keep what they held before it, and rejoin.`,
 		}
 		if r.Rebuilt {
 			stop := reportWhileWaiting(cmd, func(ctx context.Context) string { return admin.ExplainLeaderless(client.Coordinators(ctx)) })
-			err = rebuild(cmd.Context(), client, &r, found)
+			err = rebuild(cmd.Context(), client, &r, found, choice)
 			stop()
 			if err != nil {
 				return err
@@ -80,42 +89,39 @@ delete what it wrote, keep what they held before it, and rejoin.`,
 	})
 }
 
-func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found mirror.Finding) error {
-	sure, lastRecovery := r.Doubt == "", found.Order.Number-1
-	for _, c := range client.Coordinators(ctx) {
-		found.Order.Number = max(found.Order.Number, c.Condition.Recoveries+1)
+func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found mirror.Finding, choice account.Choice) error {
+	sure := r.Doubt == ""
+	if sure {
+		choice = account.AsBefore
 	}
 	client.TellOfCoordinators(ctx)
-	if err := client.Rebuild(ctx, found); err != nil {
+	d, err := client.Rebuild(ctx, found, choice)
+	if err != nil {
 		return err
 	}
 	if !sure {
-		r.Unfenced = memberIDs(client.FenceOldWriters(ctx, found.Order.Number))
-	} else if err := keepLinks(ctx, client, found, lastRecovery); err != nil {
+		r.Unfenced = memberIDs(client.FenceOldWriters(ctx, coordinator.Epoch(d.LeastVersion).Recovery()))
+	} else if err := keepLinks(ctx, client, found, d.LeastVersion); err != nil {
 		r.LinksNotKept = err.Error()
+	}
+	if r.Access = awaitReopened(ctx, client, d, reopenWait); sure && r.Access == accessRenewed { // That was after an earlier loss.
+		r.Access = accessKept
 	}
 	return nil
 }
 
-// keepLinks also lets access rules go on without the front-ends that are down. It keeps the links themselves only
-// if every node has been read. Otherwise one old disk could have hidden a loss, and two sites would differ unseen.
-func keepLinks(ctx context.Context, client *admin.Client, found mirror.Finding, lastRecovery uint64) error {
-	ordered, err := rangemanager.LeastVersionIn(found.State)
-	if err != nil {
+// keepLinks does so only if every node has been read. Otherwise one old disk could have hidden a loss, and two sites would differ unseen.
+func keepLinks(ctx context.Context, client *admin.Client, found mirror.Finding, after uint64) error {
+	before, err := admin.LeastVersionOf(found)
+	if err != nil || len(found.Unread) > 0 {
 		return err
 	}
 	const timeout = 30 * time.Second // The ranges are changing owners.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	before, after := max(ordered, lastRecovery*coordinator.RecoveryStride), found.Order.Number*coordinator.RecoveryStride
 	for executor := client.Executor(ctx); ; {
-		var linksErr error
-		if len(found.Unread) == 0 {
-			linksErr = site.KeepLinks(ctx, executor, before, after)
-		}
-		rulesErr := withdrawal.SkipRollCall(ctx, executor, before, after) // If it fails for good, the front-ends log whom they wait for.
-		if linksErr == nil && rulesErr == nil || wait.Sleep(ctx, time.Second) != nil {
-			return linksErr
+		if err := site.KeepLinks(ctx, executor, before, after); err == nil || wait.Sleep(ctx, time.Second) != nil {
+			return err
 		}
 	}
 }
@@ -173,6 +179,7 @@ func (r rebuildReport) write(w io.Writer) {
 	}
 	if r.Rebuilt {
 		fmt.Fprintln(w, "The coordinators have it, and a leader. All is back once strake status shows every range served.")
+		fmt.Fprintln(w, r.Access.explain())
 	}
 	if len(r.Unfenced) > 0 {
 		fmt.Fprintln(w, describeUnfenced(r.Unfenced))

@@ -169,8 +169,6 @@ func knownKeys(ctx context.Context, client *admin.Client, rotate bool) (keys []k
 	if err != nil {
 		return nil, err
 	}
-	registry, finish := registry.Remembering(ctx, frontendsOf(client))
-	defer finish()
 	registry.Configured = account.Union(account.AskConfigured(ctx, frontendsOf(client)), registry.Configured)
 	all, err := registry.List(ctx)
 	if err != nil {

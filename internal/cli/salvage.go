@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -30,6 +31,18 @@ func dangerous(cmd *cobra.Command, act action) action {
 	}
 }
 
+// goingBack is dangerous for a command that can make a range go back, and so close the accounts.
+func goingBack(cmd *cobra.Command, act func(*cobra.Command, *admin.Client, account.Choice, []string) error) action {
+	flags := addAccessFlags(cmd)
+	return dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		choice, err := flags.choose(cmd, client)
+		if err != nil {
+			return err
+		}
+		return act(cmd, client, choice, args)
+	})
+}
+
 func forceSealCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "force-seal --accept-data-loss", Short: "Seal every waiting extent at the length of its longest surviving replica", Args: cobra.NoArgs,
@@ -46,7 +59,7 @@ bytes are lost fails to read. A damaged replica counts only as far as its first 
 is longer than the new length, or returns afterwards, is cut to it; but if the extent is from before
 a recovery of the coordinators it is kept, unused, until strake extent drop-unexplained.`,
 	}
-	return onLeader(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	return onLeader(cmd, goingBack(cmd, func(cmd *cobra.Command, client *admin.Client, choice account.Choice, _ []string) error {
 		status, err := stream.Status.Call(cmd.Context(), client.Leader, rpc.None{})
 		if err != nil {
 			return err
@@ -63,10 +76,11 @@ a recovery of the coordinators it is kept, unused, until strake extent drop-unex
 		for rpc.CodeOf(err) == rpc.Unavailable && time.Now().Before(deadline) && wait.Sleep(cmd.Context(), pause) == nil {
 			forced, err = stream.ForceSeals.Call(cmd.Context(), client.Leader, up)
 		}
+		outcome, err := afterLoss(cmd.Context(), client, choice, err)
 		if err != nil {
 			return err
 		}
-		return report(cmd, map[string]int64{"sealed": forced}, "Extents sealed by force: %d. The leader's log gives their lengths.", forced)
+		return report(cmd, map[string]any{"sealed": forced, "access": outcome}, "Extents sealed by force: %d. The leader's log gives their lengths.\n%s", forced, outcome.explain())
 	}))
 }
 
@@ -80,10 +94,18 @@ stays closed, and the leader's log says that "the log has a gap". This gives up 
 first that is missing, for good, though they were acknowledged. The range goes back to one instant,
 and shows no mixture. If its log has no gap, nothing is lost.`,
 	}
-	reopen := func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
-		return partition.Reopen.Call(ctx, client.Leader, id)
-	}
-	return onLeader(cmd, dangerous(cmd, rangeChange(reopen).act))
+	return onLeader(cmd, goingBack(cmd, func(cmd *cobra.Command, client *admin.Client, choice account.Choice, args []string) error {
+		var outcome accessOutcome
+		err := rangeChange(func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
+			reopened, err := partition.Reopen.Call(ctx, client.Leader, id)
+			outcome, err = afterLoss(ctx, client, choice, err)
+			return reopened, err
+		}).act(cmd, client, args)
+		if err == nil {
+			newProgress(cmd).say("%s", outcome.explain())
+		}
+		return err
+	}))
 }
 
 func writeOffCommand() *cobra.Command {

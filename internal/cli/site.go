@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,16 +127,46 @@ func failoverCommand() *cobra.Command {
 
 func promoteCommand() *cobra.Command {
 	var confirmed, acceptLoss bool
-	cmd := onSite("promote NAME", "Have a secondary take over from a primary that is lost", func(here site.Site, ctx context.Context, name string) error {
+	var flags *accessFlags
+	const short = "Have a secondary take over from a primary that is lost"
+	cmd := onAccounts("promote NAME", short, func(cmd *cobra.Command, a accounts, args []string) error {
 		if !confirmed {
 			return errors.New("writes after the Last Sync Time may be lost, as is any that the old primary still takes: keep clients from it, and give --primary-is-lost")
 		}
-		here.AcceptDataLoss = acceptLoss
-		return here.Seize(ctx, name)
+		choice, err := flags.choose(cmd, a.client)
+		if err != nil {
+			return err
+		}
+		return a.showSite(cmd, args[0], promote(cmd, a, args[0], choice, acceptLoss))
 	})
+	cmd.Long = short + `.
+
+The account is served here only once its access has been kept or renewed. That concerns no other
+account, and none of this cluster's issuers. If the command is interrupted, run it again.`
+	flags = addAccessFlags(cmd)
 	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "go on even if this cluster may have forgotten writes in a recovery of its own")
 	cmd.Flags().BoolVar(&confirmed, "primary-is-lost", false, "confirm that no client can reach the old primary")
 	return cmd
+}
+
+func promote(cmd *cobra.Command, a accounts, name string, choice account.Choice, acceptLoss bool) error {
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	here, err := siteOf(ctx, a.client, name)
+	before, loadErr := account.Load(ctx, a.Executor, account.Snapshot{})
+	if err := cmp.Or(err, loadErr); err != nil {
+		return err
+	}
+	here.AcceptDataLoss, here.RenewAccess = acceptLoss, choice == account.Renew
+	if err := here.Seize(ctx, name); err != nil {
+		return err
+	}
+	if link := before.LinkOf(name); link.State() == account.Promoted {
+		newProgress(cmd).say("This site had been promoted already, so access stays as that left it. strake account keys %s shows the keys.", name)
+	} else if here.RenewAccess {
+		newProgress(cmd).say("Access has been renewed. strake account keys %s shows the new keys.", name)
+	}
+	return nil
 }
 
 func unlinkCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"strake/internal/membership"
 	"strake/internal/rpc"
@@ -44,6 +45,27 @@ type State struct {
 
 // Last is the number of the last change.
 func (s State) Last() uint64 { return s.Sequence + uint64(len(s.Changes)) }
+
+// Replay gives a follower every op of the state, in order.
+func (s State) Replay(apply func(Op) error) error {
+	for _, encoded := range slices.Concat(s.Chunks, s.Changes) {
+		if err := DecodeOps(encoded, apply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// With returns the state with one more op. That is part of the last change, whose number the storage nodes know.
+func (s State) With(op Op) State {
+	encoded := EncodeOps([]Op{op})
+	if last := len(s.Changes) - 1; last >= 0 {
+		s.Changes = append(slices.Clip(s.Changes[:last]), slices.Concat(s.Changes[last], encoded))
+	} else {
+		s.Chunks = append(slices.Clip(s.Chunks), encoded)
+	}
+	return s
+}
 
 // Rebuild is what coordinators that have lost their disks are given to go on from.
 type Rebuild struct {

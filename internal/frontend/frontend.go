@@ -32,7 +32,6 @@ import (
 	"strake/internal/object/account"
 	objectblob "strake/internal/object/blob"
 	"strake/internal/object/catalog"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 	"strake/internal/traffic"
 )
@@ -47,9 +46,6 @@ type Config struct {
 	TLS      *tls.Config       // Nil for plain HTTP.
 
 	CheckAccounts func(context.Context, account.Snapshot) error // As in auth.Config.
-
-	// Withdrawals keeps, across restarts, what the front-end knows of withdrawn policies and public access.
-	Withdrawals withdrawal.File
 
 	Admission *admission.Controller
 
@@ -84,8 +80,7 @@ type Frontend struct {
 	indexer  *objectblob.Indexer
 	packer   *objectblob.Packer
 
-	withdrawals *withdrawal.Memory
-	settled     sync.Map // As in site.Receiver.
+	settled sync.Map // As in site.Receiver.
 }
 
 // New makes a front-end.
@@ -98,9 +93,8 @@ func New(config Config) *Frontend {
 		rest.Blob:  catalog.New(catalog.Containers, executor),
 		rest.Table: catalog.New(catalog.Tables, executor),
 	}
-	f.withdrawals = withdrawal.NewMemory(withdrawal.Config{Executor: f.router, Format: config.Format, Log: config.Log, File: config.Withdrawals})
 	f.auth = auth.New(auth.Config{
-		Executor: executor, Accounts: config.Accounts, CheckAccounts: config.CheckAccounts, Rules: newRulesReader(executor, f.withdrawals).read, Withdrawals: f.withdrawals,
+		Executor: executor, Accounts: config.Accounts, CheckAccounts: config.CheckAccounts, Rules: newRulesReader(executor).read,
 		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: auth.Format6{Announce: config.Announce},
 	})
 	executor.auth = f.auth
@@ -121,7 +115,6 @@ func (f *Frontend) Serve(ctx context.Context, listeners Listeners) error {
 		group.Go(func() error { return f.server.Serve(ctx, *services[kind], listener) })
 	}
 	group.Go(func() error { f.auth.Run(ctx); return nil })
-	group.Go(func() error { f.withdrawals.Run(ctx); return nil })
 	group.Go(func() error { f.resumeInterrupted(ctx); return nil })
 	group.Go(func() error { f.indexer.Run(ctx, f.auth.Accounts); return nil })
 	group.Go(func() error { f.packer.Run(ctx); return nil })

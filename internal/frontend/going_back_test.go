@@ -8,13 +8,12 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
 
-	"strake/internal/object/access"
-	"strake/internal/object/catalog"
+	"strake/internal/object/account"
 	"strake/internal/partition/keys"
 	"strake/test/must"
 )
 
-func TestWithdrawnRulesAdmitNobodyWhenTheirRangeGoesBack(t *testing.T) {
+func TestWithdrawnAccessAdmitsNobodyAfterALoss(t *testing.T) {
 	jobs := func(s *site) *azqueue.QueueClient {
 		key := must.Get(azqueue.NewSharedKeyCredential("acme", s.secret(1)))
 		return must.Get(azqueue.NewQueueClientWithSharedKeyCredential(queueURL+"jobs", key, &azqueue.ClientOptions{ClientOptions: once(s.changer)}))
@@ -42,10 +41,7 @@ func TestWithdrawnRulesAdmitNobodyWhenTheirRangeGoesBack(t *testing.T) {
 		return tableURL + "rows()?" + signatureBy(s.acme.Keys[1], "\n\n\n/table/acme/rows\np\n\n\n2020-01-01\n\n\n\n", "si=p&tn=rows&sv=2020-01-01")
 	}
 	closeBox := func(s *site) { must.Succeed(s, s.setBoxRules(false, "")) }
-	retryDelete := func(s *site) { // The first attempt's front-end has died.
-		must.Succeed(s, catalog.New(catalog.Containers, s).Delete(s.Context(), "acme", "box"))
-		s.expect(http.StatusNotFound, "DELETE "+blobURL+"box?restype=container&"+s.accountSignature(0), "")
-	}
+	grantKey := func(s *site) string { return blobURL + "box/a?" + s.accountSignature(0) }
 	for name, tc := range map[string]struct {
 		grant    func(*site) (url string)
 		withdraw func(*site)
@@ -53,35 +49,29 @@ func TestWithdrawnRulesAdmitNobodyWhenTheirRangeGoesBack(t *testing.T) {
 		"public access":        {grantPublic, closeBox},
 		"a container's policy": {grantBox, closeBox},
 		"a deleted container":  {grantPublic, func(s *site) { must.Get(s.box(s.changer).Delete(s.Context(), nil)) }},
-		"a retried delete":     {grantPublic, retryDelete},
+		"a key":                {grantKey, func(s *site) { must.Get(s.registry.Rotate(s.Context(), "acme", 0)) }},
 		"a queue's policy":     {grantJobs, func(s *site) { must.Get(jobs(s).SetAccessPolicy(s.Context(), nil)) }},
 		"a deleted queue":      {grantJobs, func(s *site) { must.Get(jobs(s).Delete(s.Context(), nil)) }},
 		"a table's policy":     {grantRows, func(s *site) { must.Get(rows(s).SetAccessPolicy(s.Context(), nil)) }},
 		"a deleted table":      {grantRows, func(s *site) { must.Get(rows(s).Delete(s.Context(), nil)) }},
 	} {
-		for _, lost := range []keys.Interval{{}, access.AccountKeys("acme")} {
+		for choice, want := range map[account.Choice]int{account.Keep: http.StatusOK, account.Renew: http.StatusForbidden} {
 			t.Run(name, func(t *testing.T) {
 				atSite(t, func(s *site) {
 					request := "GET " + tc.grant(s)
 					s.expect(http.StatusOK, request, "")
 					goBack := s.store.Save()
 					tc.withdraw(s)
-					if lost.Start == nil { // The notes are lost too, so the other front-end needs its own copy.
-						time.Sleep(4 * time.Second)
-					}
-					time.Sleep(time.Second)
-					goBack(lost)
-					s.expect(http.StatusForbidden, request, "")
-					must.Get(s.box(s.stale).SetMetadata(s.Context(), nil))
-
-					time.Sleep(10 * time.Second)
+					goBack(keys.Interval{})
+					s.expect(http.StatusServiceUnavailable, request, "") // This front-end still has its copies.
 					s.stale = s.serve(s)
-					s.expect(http.StatusForbidden, request, "")
+					s.expect(http.StatusServiceUnavailable, request, "")
+					s.expect(http.StatusServiceUnavailable, "PUT "+queueURL+"more?"+s.accountSignature(1), "")
 
-					tc.grant(s)
-					s.store.Save()(lost)
-					time.Sleep(10 * time.Second)
-					s.expect(http.StatusOK, request, "")
+					must.Succeed(s, s.registry.Reopen(s.Context(), "acme", choice))
+					s.expect(want, request, "")
+					s.acme = must.Get(s.registry.List(s.Context()))[0]
+					s.expect(http.StatusOK, "GET "+tc.grant(s), "")
 				})
 			})
 		}

@@ -4,12 +4,10 @@ import (
 	"context"
 	"net/http"
 
-	"strake/internal/base"
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/catalog"
 	objectqueue "strake/internal/object/queue"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 )
 
@@ -21,11 +19,10 @@ func changesRules(r *rest.Request) bool {
 // rulesReader looks up who is let in without a key.
 type rulesReader struct {
 	signed, anonymous partition.Executor
-	withdrawals       *withdrawal.Memory
 }
 
-func newRulesReader(executor partition.Executor, withdrawals *withdrawal.Memory) rulesReader {
-	return rulesReader{executor, forAnonymous{executor}, withdrawals}
+func newRulesReader(executor partition.Executor) rulesReader {
+	return rulesReader{executor, forAnonymous{executor}}
 }
 
 // read implements auth.Config.Rules. Nobody is let in to something that does not exist.
@@ -34,28 +31,20 @@ func (l rulesReader) read(ctx context.Context, of auth.Resource, anonymous bool)
 	if anonymous {
 		executor = l.anonymous
 	}
-	rules, setAt, err := readStoredRules(ctx, executor, of)
-	if err == nil {
-		rules.Rules, err = l.withdrawals.Narrow(ctx, executor, of.ForWithdrawal(), rules.Rules, setAt)
-	}
-	return rules, err
-}
-
-func readStoredRules(ctx context.Context, executor partition.Executor, of auth.Resource) (_ auth.Rules, setAt base.Ticks, err error) {
 	if of.Service == rest.Queue {
 		name := objectqueue.Name{Account: of.Account, Queue: of.Name}
 		p, err := objectqueue.Client{Executor: executor}.Inspect(ctx, name)
 		if rest.CodeOf(err) != "" { // The only refusal is that it does not exist.
 			err = nil
 		}
-		return auth.Rules{Rules: p.Access, Scope: name.RulesScope(), Version: objectqueue.RulesVersion(p.Access)}, p.AccessSetAt, err
+		return auth.Rules{Rules: p.Access, Scope: name.RulesScope(), Version: objectqueue.RulesVersion(p.Access)}, err
 	}
 	service := catalog.Containers
 	if of.Service == rest.Table {
 		service = catalog.Tables
 	}
-	rules, version, setAt, err := catalog.New(service, executor).Rules(ctx, of.Account, of.Name)
-	return auth.Rules{Rules: rules, Scope: service.RulesScope(of.Account, of.Name), Version: version}, setAt, err
+	rules, version, err := catalog.New(service, executor).Rules(ctx, of.Account, of.Name)
+	return auth.Rules{Rules: rules, Scope: service.RulesScope(of.Account, of.Name), Version: version}, err
 }
 
 // forAnonymous has owners charge its commands to callers without a credential, and not to the account.

@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"os"
-	"path/filepath"
 
 	"strake/internal/object/account"
 	"strake/internal/partition"
@@ -34,11 +31,9 @@ func (p *process) addConfiguredAccounts(rows partition.Executor, accounts []acco
 // earlierKeys reads what 0.8.0 has left beside node.toml, if anything. It matters only at format 8.
 func (p *process) earlierKeys() account.EarlierKeys {
 	var left struct {
-		Cluster  string              `json:"cluster"`
 		Accounts account.EarlierKeys `json:"accounts"`
 	}
-	encoded, _ := os.ReadFile(filepath.Join(filepath.Dir(p.config.path), "access.json"))
-	if json.Unmarshal(encoded, &left) != nil || left.Cluster != p.config.Cluster {
+	if !p.readAccessFile(&left) {
 		return nil
 	}
 	return left.Accounts

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"path/filepath"
 
 	"strake/internal/admin"
@@ -34,6 +35,7 @@ func (p *process) addCoordinator() error {
 		BeforeLoss: ranges.RaiseLeastVersion,
 	})
 	accounts := account.NewRegisterService(p.endpoint)
+	reopening := account.NewReopenService(p.endpoint)
 	migrations := migrate.NewService(p.endpoint, p.log.With("role", "migration"))
 	recorder := dashboard.NewService(p.self.ID, p.adminClient())
 	config := etcd.Config{
@@ -49,8 +51,9 @@ func (p *process) addCoordinator() error {
 		streamStandby, rangeStandby, register := streams.Standby(), ranges.Standby(), accounts.Standby()
 		nodeRecords, notebook := dashboard.NewNodeRecords(), new(dashboard.Notebook)
 		migration := migrations.Standby(streamStandby)
+		var decision account.Decision
 		var pulse func()
-		return coordinator.Standby{Pulse: func() { pulse() }, Followers: []coordinator.Follower{migration, rangeStandby, register, nodeRecords, notebook}, Lead: func(term coordinator.Term) error {
+		return coordinator.Standby{Pulse: func() { pulse() }, Followers: []coordinator.Follower{migration, rangeStandby, register, &decision, nodeRecords, notebook}, Lead: func(term coordinator.Term) error {
 			detector.Start(term)
 			migration.Lead(term)
 			streamManager, err := streamStandby.Lead(term)
@@ -69,7 +72,11 @@ func (p *process) addCoordinator() error {
 			register.Lead(term, streamManager.Term().Sync) // A version that a rebuild forgot would let a replaced key work on.
 			recording := recorder.Start(term, nodeRecords, notebook, rangeManager.Status)
 			go p.remindOfMembership(term.Context())
-			go p.watchAccounts(term, migration, recording)
+			reopener := reopening.Lead(term, decision, func() uint64 {
+				streamManager.EndLoss()
+				return rangeManager.LeastVersion()
+			})
+			go p.watchAccounts(term, migration, reopener, recording)
 			return nil
 		}}
 	}
@@ -91,7 +98,7 @@ func (p *process) addCoordinator() error {
 
 // watchAccounts enforces their quotas, their expiry rules and the replacement of their keys until
 // the term ends, once their rows have the present format.
-func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Standby, recorder *dashboard.Recorder) {
+func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Standby, reopener *account.Reopener, recorder *dashboard.Recorder) {
 	term := leading.Context()
 	executor := p.adminClient().Executor(term)
 	if migration.Finish(leading, executor) != nil {
@@ -101,6 +108,8 @@ func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Sta
 	publish := func(limits map[string]account.Limit) {
 		recorder.NoteAccounts(usage.Accounts{Executor: executor, Limits: limits})
 	}
+	configured := func(ctx context.Context) []account.Account { return account.AskConfigured(ctx, p.frontends(ctx)) }
+	go reopener.Run(account.Registry{Executor: executor, Random: rand.Reader}, configured, recorder.NoteClosed, p.log.With("role", "reopener"))
 	go account.Warden{Scales: scales, Executor: executor, Publish: publish, Log: p.log.With("role", "warden")}.Run(term)
 	courier := site.NewCourier(p.platform.DialOutside, p.format)
 	go courier.Run(term)

@@ -136,15 +136,9 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 		}
 		config.Accounts = append(config.Accounts, decoded)
 	}
-	memory, withdrawals, awaitSaved := p.addAccessMemory(account.Registry{Executor: routes, Configured: config.Accounts})
 	configured, checkConfigured := p.addConfiguredAccounts(routes, config.Accounts)
-	config.Withdrawals = withdrawals
-	config.CheckAccounts = func(ctx context.Context, s account.Snapshot) error {
-		if err := memory.Check(ctx, s); err != nil {
-			return err
-		}
-		return checkConfigured(ctx, s)
-	}
+	config.CheckAccounts = checkConfigured
+	p.adoptAccess(routes)
 	clients := p.config.Network.ForClients()
 	blob, blobErr := p.listen(clients, clients.BlobPort)
 	queue, queueErr := p.listen(clients, clients.QueuePort)
@@ -153,7 +147,7 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 		return err
 	}
 	f := frontend.New(config)
-	account.ServeFrontend(p.endpoint, configured, f.ReloadAccounts, f.StoreKeyUse, awaitSaved)
+	account.ServeFrontend(p.endpoint, configured, f.ReloadAccounts, f.StoreKeyUse)
 	admin.ServeTraffic(p.endpoint, f.Meter())
 	p.sources.Router, p.sources.Traffic, p.traffic = routes.Stats, f.Meter().Totals, f.Stats
 	serve := func(ctx context.Context) error {

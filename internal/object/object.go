@@ -34,7 +34,6 @@ import (
 	"strake/internal/object/site"
 	"strake/internal/object/table"
 	"strake/internal/object/tagindex"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -46,7 +45,7 @@ func Application(executor partition.Executor) partition.Application {
 	return partition.Application{
 		Commands: slices.Concat(
 			account.Commands(), settings.Commands(), catalog.Commands(), table.Commands(), queue.Commands(), blob.Commands(), ingest.Commands(),
-			tagindex.Commands(), events.Commands(), site.Commands(), withdrawal.Commands(), halt.Commands()),
+			tagindex.Commands(), events.Commands(), site.Commands(), halt.Commands()),
 		Expire: func(tx partition.Tx, key []byte) error { return expire(tx, key, departures) },
 		Drains: events.Drains,
 	}

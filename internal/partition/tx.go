@@ -193,3 +193,7 @@ type Cursor interface {
 
 // Lead is how far a command's range is ahead of its cluster's run time. After an outage, that falls by half a second each second.
 func Lead(tx Tx) time.Duration { return max(0, tx.RunTime().Sub(tx.LeastRunTime())) }
+
+// LossStride is how far Tx.LeastVersion jumps for each loss that an operator accepts, and so divides it. No catalog
+// changes that often, and 256 of them make the jump of a recovery.
+const LossStride = 1 << 32

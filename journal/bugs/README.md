@@ -514,7 +514,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [import-keeps-archived-snapshot](import-keeps-archived-snapshot.md) | `import --overwrite` could not undo the archiving of a snapshot. | fixed |
 | [first-lookup-refused](first-lookup-refused.md) | The first look-ups of a directory behind millions of deleted files get 503. | **open** |
 | [commands-pass-fair-queue](commands-pass-fair-queue.md) | One account's costly queries made another's write time out. | fixed |
-| [forgotten-withdrawal](forgotten-withdrawal.md) | A forced recovery brings withdrawn access back if no front-end remembers it. | **open** |
+| [forgotten-withdrawal](forgotten-withdrawal.md) | A forced recovery brought withdrawn access back if no front-end remembered it. | fixed |
 | [drains-at-once-lose-quorum](drains-at-once-lose-quorum.md) | Two coordinators of three that are drained at once were both called safe to restart. | fixed |
 | [import-drops-ended-policy](import-drops-ended-policy.md) | An import left out an immutability policy that had ended. | fixed |
 | [self-copy-undoes-tags](self-copy-undoes-tags.md) | A copy of a blob onto itself through a listed host can undo a write that set its earlier tags again. | fixed |

@@ -1,37 +1,32 @@
-# forgotten-withdrawal: a forced recovery brings withdrawn access back if no front-end remembers it
+# forgotten-withdrawal: a forced recovery brought withdrawn access back if no front-end remembered it
 
 ## How it showed
 
-It is what the fixes of [key-comes-back](key-comes-back.md) and [rules-come-back](rules-come-back.md) have left. A test in process shows it for a queue's policy.
+It was what the fixes of [key-comes-back](key-comes-back.md) and [rules-come-back](rules-come-back.md) had left. A test in process showed it for a queue's policy. A forced promotion had the same fault, for whatever the primary withdrew after the Last Sync Time.
 
 ## Cause
 
-Once the rows have gone back, only the front-ends' `access.json` records a withdrawal. Rules wait for each listed front-end, but not for one that has been removed, and one that has lost its file has nothing to tell. A front-end is not listed if that entry was lost along with the note. Keys and grants wait for nobody, so they admit until a front-end that remembers has loaded the accounts.
+Once the rows had gone back, only the front-ends' `access.json` recorded a withdrawal. Rules waited for each listed front-end, but not for one that had been removed, and one that had lost its file had nothing to tell. Keys and grants waited for nobody.
 
-## Fix
-
-One part is fixed. A front-end used to learn of a withdrawn key, grant or issuer up to 3 s after its command had ended, so a power cut in that time left no record at all. The command now has every front-end store it first, and passes over one that takes more than 2 s.
+No more evidence can mend that. Take two runs, of which only one had the withdrawal, and in which the same disks survive. They hold the same bytes, so the cluster must act alike in both.
 
 ## Tried and failed
 
-A build made keys and grants wait for the roll call as rules do. On real processes, in one run, a cluster of four racks lost one node and most coordinators, and was recovered from one that had missed no write. Every read with the account's key got 503 until the node had been removed. Without the wait it got 200. Two earlier runs had no public container, and so no roll call to wait for.
+Release 0.8.0 had every front-end store a withdrawal before its command ended. That closed a gap of 3 s, held in one independent run, and left the rest.
 
-It was dropped. It shuts all clients out after any disaster that takes one front-end, and the only way on is to remove that node, which forgets the withdrawal just the same. That removal is also refused while the node has an only copy, and the manual advises against it until the loss is known.
+A build made keys and grants wait for the roll call as rules did. On real processes, in one run, a cluster of four racks lost one node and most coordinators, and was recovered from one that had missed no write. Every read with the account's key got 503 until the node had been removed, which forgets the withdrawal just the same. It was dropped.
 
-## Left
+## Fix
 
-If every front-end that knew has been removed or has lost its file, no fix is possible. Take two runs, of which only one had the withdrawal, and in which the same disks survive. They hold the same bytes, so the cluster must act alike in both. It could only end all keys and rules, also in the run in which nothing had been withdrawn.
-
-While those front-ends are merely down, a key or a grant admits until one of them starts.
+The cluster need not know what it forgot, since an operator is present at every loss. The accounts now close, and the operator chooses to keep access or to renew it. [The design](../closed-accounts.md) has the options. Package `withdrawal`, the front-ends' memory and `access.json` are gone.
 
 ## Tests
 
-`TestAFrontEndHasStoredAWithdrawalWhenItsCommandEnds`, in `test/operations`, failed without the fix for 8 rotations of 8. `TestAWithdrawalOutlivesEveryFrontEndThatKnewOfIt`, in `internal/object/withdrawal`, is expected to fail.
+- `TestWithdrawnAccessAdmitsNobodyAfterALoss` takes a key and each kind of rule back, at a front-end that has copies and at a new one that remembers nothing.
+- `TestAnAccountOpensOnlyWithAllOfTheChoiceCarriedOut` and `TestAPromotedSiteServesNobodyByAccessThatWasToBeRenewed` interrupt the work after each of its writes.
+- `TestARecoveryBringsBackNoPublicAccess` and `TestAnInterruptedRecoveryLeavesTheAccountsClosed` use real processes.
+- The other tests in `internal/object/account/reopen_test.go` cover rebuilds, issuers, seeds and upgrades.
 
 ## Cost
 
-It needs format 8, for the call `accounts.remember`. A command that withdraws a credential takes up to 2 s longer.
-
-## Attempts to break it
-
-**Held:** This is of the part that is fixed. In an independent test on real processes at b710d358, a grant was revoked, and a stored and a configured key were rotated, all at once while one coordinator was behind. Every node was killed as soon as the commands had ended, and the cluster was recovered from that coordinator. All three got 403 at every front-end, in the one run that reached its end. It did not check that the rows had gone back, and a kill loses nothing from the kernel's cache. An earlier run failed from a mistake in its script.
+Five commands need an answer or a flag. An operator who keeps access gets it as it is stored, where 0.8.0 would usually have withdrawn it again. In return, a change of rules no longer reads and writes notes, and front-ends no longer poll for them.

@@ -65,7 +65,7 @@ func forkInTwo(t *testing.T) fork {
 		c.StartNodes(coordinators...)
 		c.Reload()
 		checkWaiting(t, c, "have lost their disks")
-		c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+		c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 		epochs = append(epochs, c.AwaitStatus("a mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == len(nodes) }).Streams.Manager)
 		if i == 0 {
 			f.ledger.Record()
@@ -81,7 +81,7 @@ func forkInTwo(t *testing.T) fork {
 
 // branchOf returns the ID that a rebuild gives for the branch of those nodes.
 func branchOf(t *testing.T, c *cluster.Cluster, nodes []string) string {
-	said := awaitRefusedRebuild(t, c, "--accept-data-loss")
+	said := awaitRefusedRebuild(t, c, "--accept-data-loss", "--keep-access")
 	match := regexp.MustCompile(`([0-9a-f]{32}) on ` + strings.Join(nodes, ", ")).FindStringSubmatch(said)
 	if match == nil {
 		t.Fatalf("it says: %s", said)
@@ -101,7 +101,7 @@ func TestTheNodesOfAnotherBranchStayOutUntilAnOperatorChoosesTheirs(t *testing.T
 	if said := awaitRefusedRebuild(t, f.Cluster, "--branch", branch); !strings.Contains(said, "dn1, en1 follow another branch") {
 		t.Errorf("without --accept-data-loss, it says: %s", said)
 	}
-	f.JSON(nil, "coordinator", "rebuild", "--branch", branch, "--accept-data-loss")
+	f.JSON(nil, "coordinator", "rebuild", "--branch", branch, "--accept-data-loss", "--keep-access")
 	f.AwaitHealthy()
 	f.ledger.Check(t)
 	f.ledger.Record()
@@ -135,7 +135,7 @@ func TestTheNodesOfAnAbandonedBranchBringNoneOfItsExtentsWithThem(t *testing.T) 
 		t.Fatal("the first branch has made no extent")
 	}
 	f.Kill(f.first[0]) // It learns of the choice as it starts.
-	f.JSON(nil, "coordinator", "rebuild", "--branch", branch, "--accept-data-loss")
+	f.JSON(nil, "coordinator", "rebuild", "--branch", branch, "--accept-data-loss", "--keep-access")
 	f.StartNodes(f.first[0])
 	f.AwaitStatus("the nodes to follow", allStorageUp) // The ranges may not open: the first branch has deleted extents that the second still lists.
 	if before, since := count(); before == 0 || since > 0 {
@@ -166,7 +166,7 @@ func TestARecoveryAfterARebuildThatItsSurvivorMissed(t *testing.T) {
 			c.StartNodes("c1", "c2", "c3")
 			c.Reload()
 			checkWaiting(t, c, "have lost their disks")
-			c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+			c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 			if !nodesDown {
 				now := c.AwaitStatus("the nodes to follow", allStorageUp).Streams.Manager
 				if lineage := must.Get(coordinator.Lineage.Call(t.Context(), c.Admin.Leader, rpc.None{})); now.Recovery() <= used.Recovery() || len(lineage) != 2 {

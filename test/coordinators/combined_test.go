@@ -34,7 +34,7 @@ func TestCoordinatorsThatStoreExtentsLeaveAnAbandonedBranch(t *testing.T) {
 		c.StartNodes(coordinators...)
 		c.Reload()
 		checkWaiting(t, c, "have lost their disks")
-		c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+		c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 	}
 	recoverFromSurvivor()
 	c.AwaitHealthy()
@@ -66,7 +66,7 @@ func TestCoordinatorsThatStoreExtentsLeaveAnAbandonedBranch(t *testing.T) {
 		}
 		return nil
 	})
-	c.JSON(nil, "coordinator", "rebuild", "--branch", match[1], "--accept-data-loss")
+	c.JSON(nil, "coordinator", "rebuild", "--branch", match[1], "--accept-data-loss", "--keep-access")
 	awaitLogged(c, "leaving a branch", coordinators...)
 	c.AwaitStatus("every range to be served", func(s *admin.Status) bool { return allStorageUp(s) && s.Serving() })
 	ledger.Check(t)

@@ -160,7 +160,7 @@ func TestFullStopWithTwoEmptyDisksAndThreeSoundOnes(t *testing.T) {
 	c.Wipe("c2", "c3")
 	c.StartNodes(all...)
 	checkWaiting(t, c, "c2, c3 have lost their disks")
-	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 	c.AwaitHealthy()
 	ledger.Check(t)
 }
@@ -236,7 +236,7 @@ func TestLostMajorityNeedsTheOperator(t *testing.T) {
 	if _, err := c.Run("coordinator", "recover"); err == nil {
 		t.Fatal("recovered without being told to accept a loss")
 	}
-	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 	c.AwaitHealthy()
 	ledger.Check(t)
 

@@ -10,6 +10,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/object/account"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/test/cluster"
@@ -44,9 +45,10 @@ func TestEachTryOfAForcedSealNamesTheNodesThatWereUpAtFirst(t *testing.T) {
 		}
 		return 1, nil
 	})
+	account.Decide.Serve(leader, func(context.Context, account.Choice) (account.Decision, error) { return account.Decision{}, nil })
 	must.Succeed(t, leader.Listen(member.Addr))
 
-	c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
+	c.JSON(nil, "extent", "force-seal", "--accept-data-loss", "--keep-access")
 	if tries.Load() != 2 {
 		t.Errorf("it tried %d times", tries.Load())
 	}

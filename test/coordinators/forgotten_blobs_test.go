@@ -28,7 +28,10 @@ func recoverFromBehind(c *cluster.Cluster, meanwhile func()) {
 	meanwhile()
 	c.Wipe("c1", "c2")
 	c.StartNodes(coordinators...)
-	c.Await("the recovery", func() error { _, err := c.Run("coordinator", "recover", "--accept-data-loss"); return err })
+	c.Await("the recovery", func() error {
+		_, err := c.Run("coordinator", "recover", "--accept-data-loss", "--keep-access")
+		return err
+	})
 	forceSealsUntilServing(c)
 }
 

@@ -28,7 +28,7 @@ func TestNoWriteGoesToAContainerThatARecoveryHasForgotten(t *testing.T) {
 	c.Wipe("c1", "c2", "c3", "c4")
 	c.StartNodes(all...)
 	checkWaiting(t, c, "c1, c2, c3, c4 have lost their disks")
-	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 	forceSealsUntilServing(c)
 	checkWritesAgreeWithTheCatalog(t, blobs)
 }
@@ -50,9 +50,9 @@ func TestNoWriteGoesToAContainerThatAForcedSealHasForgotten(t *testing.T) {
 	began := time.Now()
 	c.AwaitStatus("the range to be served", func(s *admin.Status) bool {
 		if causedBy("seal-waiting")(s) {
-			c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
+			c.JSON(nil, "extent", "force-seal", "--accept-data-loss", "--keep-access")
 		} else if !s.Serving() && time.Since(began) > 10*time.Second { // A hedge has left later records on other nodes.
-			_, _ = c.Run("range", "reopen", at.Range, "--accept-data-loss")
+			_, _ = c.Run("range", "reopen", at.Range, "--accept-data-loss", "--keep-access")
 		}
 		return s.Serving()
 	})

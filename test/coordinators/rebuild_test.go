@@ -21,6 +21,7 @@ import (
 	"strake/internal/fault"
 	"strake/internal/local"
 	"strake/internal/node"
+	"strake/internal/object/account"
 	"strake/internal/stream/mirror"
 	"strake/test/cluster"
 	"strake/test/must"
@@ -223,7 +224,7 @@ func TestRebuildRefusesAStateThatHasMovedOn(t *testing.T) {
 	early := must.Get(c.Admin.ReadMirror(t.Context()))
 	ledger.Record()
 	foundAnother(t, c)
-	if err := c.Admin.Rebuild(t.Context(), early); err == nil || !strings.Contains(err.Error(), "while it was being read") {
+	if _, err := c.Admin.Rebuild(t.Context(), early, account.AsBefore); err == nil || !strings.Contains(err.Error(), "while it was being read") {
 		t.Fatalf("rebuilding from an early state: %v", err)
 	}
 	awaitVoting(t, c)

@@ -100,7 +100,7 @@ func TestARebuildDoesNotChooseUnaskedBetweenTwoRecoveries(t *testing.T) {
 	if said := awaitRefusedRebuild(t, c); !strings.Contains(said, want) || !strings.Contains(said, "Branches") {
 		t.Errorf("it says: %s", said)
 	}
-	c.JSON(nil, "coordinator", "rebuild", "--accept-data-loss")
+	c.JSON(nil, "coordinator", "rebuild", "--accept-data-loss", "--keep-access")
 	c.AwaitStatus("every node to be up", (*admin.Status).AllUp)
 }
 
@@ -122,11 +122,11 @@ func TestTwoRecoveriesWithTheSameNumberAreKeptApart(t *testing.T) {
 
 	loseCoordinators(c)
 	want := fmt.Sprintf("%s followed one recovery, and %s another", strings.Join(halves[0], ", "), strings.Join(halves[1], ", "))
-	if said := awaitRefusedRebuild(t, c, "--accept-data-loss"); !strings.Contains(said, want) {
+	if said := awaitRefusedRebuild(t, c, "--accept-data-loss", "--keep-access"); !strings.Contains(said, want) {
 		t.Errorf("it says: %s", said)
 	}
 	c.Kill(halves[0]...)
-	c.JSON(nil, "coordinator", "rebuild", "--accept-data-loss")
+	c.JSON(nil, "coordinator", "rebuild", "--accept-data-loss", "--keep-access")
 	c.StartNodes(halves[0]...)
 	c.AwaitStatus("every node to be up", (*admin.Status).AllUp)
 }

@@ -24,10 +24,12 @@ func awaitHealthyVerdict(c *cluster.Cluster) {
 	c.AwaitStatus("a healthy verdict", func(s *admin.Status) bool { return s.Verdict.Level == admin.Healthy })
 }
 
-func forceSealsUntilServing(c *cluster.Cluster) {
+func forceSealsUntilServing(c *cluster.Cluster) { forceSealsChoosing(c, "--keep-access") }
+
+func forceSealsChoosing(c *cluster.Cluster, access string) {
 	c.AwaitStatus("every range to be served", func(s *admin.Status) bool {
 		if causedBy("seal-waiting")(s) {
-			c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
+			c.JSON(nil, "extent", "force-seal", "--accept-data-loss", access)
 		}
 		return s.Serving()
 	})
@@ -43,7 +45,7 @@ func TestRecoveryFromASurvivorThatIsBehindSaysSo(t *testing.T) {
 	c.Wipe("c1", "c2", "c3", "c4")
 	c.StartNodes(all...)
 	checkWaiting(t, c, "c1, c2, c3, c4 have lost their disks")
-	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 	forgotten := c.AwaitStatus("the verdict to tell of the loss", func(s *admin.Status) bool {
 		return s.AllUp() && causedBy("writes-forgotten")(s)
 	}).Streams.Orphaned
@@ -93,7 +95,7 @@ func TestWritesAfterARecoveryAreKept(t *testing.T) {
 	c.Wipe("c1", "c2", "c3", "c4")
 	c.StartNodes(all...)
 	checkWaiting(t, c, "c1, c2, c3, c4 have lost their disks")
-	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 	forceSealsUntilServing(c)
 
 	upload("later")
@@ -116,7 +118,7 @@ func TestARecoveryWaitsForThreeRacksUntilTheyAreWrittenOff(t *testing.T) {
 	c.Wipe(coordinators[1:]...)
 	c.StartNodes(coordinators...)
 	checkWaiting(t, c, "have lost their disks")
-	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
 
 	if status := c.AwaitStatus("the verdict to tell of the wait", causedBy("recovery-waiting")); status.Serving() {
 		t.Error("ranges have new owners already")

@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
+	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -62,7 +63,8 @@ func (f *fleet) rebuild(edit func(coordinator.State) coordinator.State) stream.C
 	found.State = edit(found.State)
 	began = began.Add(time.Since(editing))
 	f.rebuilds++
-	f.must(f.Admin.Rebuild(t.Context(), found))
+	_, err = f.Admin.Rebuild(t.Context(), found, account.AsBefore)
+	f.must(err)
 	endHush()
 	t.Logf("%v: a coordinator leads", time.Since(began))
 	awaitAnswer(f, "every range to have a new owner", partition.Status, func(s partition.ClusterStatus) bool {

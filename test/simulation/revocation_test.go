@@ -28,7 +28,7 @@ type grant struct {
 
 // LookUp implements credential.Source.
 func (g *grant) LookUp(ctx context.Context, old credential.Version, _ bool) (credential.Version, error) {
-	rules, version, _, err := g.front.tables.Rules(ctx, account, tableName)
+	rules, version, err := g.front.tables.Rules(ctx, account, tableName)
 	if err == nil && (len(rules.Policies) == 0 || rules.Policies[0].ID != strconv.Itoa(g.policy)) {
 		err = errPolicyGone
 	}

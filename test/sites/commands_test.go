@@ -17,11 +17,12 @@ func TestTheCommandsLinkAndFailOverRealClustersOverHTTPS(t *testing.T) {
 	first, second, ctx := cluster.Start(t, options), cluster.Start(t, options), t.Context()
 	must.Get(first.Connect(first.NewAccount("tidewater"), cluster.QuickRetries).Blobs.CreateContainer(ctx, "scans", nil))
 	for args, want := range map[string]string{
-		"link tidewater --to " + first.Dir:      "the same cluster",
-		"link nobody --to " + second.Dir:        "no account nobody",
-		"failover tidewater --to " + second.Dir: "do not replicate",
-		"promote tidewater":                     "--primary-is-lost",
-		"promote tidewater --primary-is-lost":   "not the secondary",
+		"link tidewater --to " + first.Dir:                  "the same cluster",
+		"link nobody --to " + second.Dir:                    "no account nobody",
+		"failover tidewater --to " + second.Dir:             "do not replicate",
+		"promote tidewater":                                 "--primary-is-lost",
+		"promote tidewater --primary-is-lost":               "--keep-access",
+		"promote tidewater --primary-is-lost --keep-access": "not the secondary",
 	} {
 		if _, err := first.Run(strings.Fields("site " + args)...); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", args, err, want)

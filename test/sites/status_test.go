@@ -19,7 +19,10 @@ func TestBothSitesSayThatARecoveryHasStoppedTheirLink(t *testing.T) {
 	lost := second.IDs(admin.Coordinator)[1:]
 	second.Wipe(lost...)
 	second.StartNodes(lost...)
-	second.Await("the recovery", func() error { _, err := second.Run("coordinator", "recover", "--accept-data-loss"); return err })
+	second.Await("the recovery", func() error {
+		_, err := second.Run("coordinator", "recover", "--accept-data-loss", "--keep-access")
+		return err
+	})
 	must.Get(first.Clients().Blobs.CreateContainer(t.Context(), "scans", nil))
 	for _, c := range []*cluster.Cluster{first, second} {
 		status := c.AwaitStatus("the link's error", func(s *admin.Status) bool { return len(s.Sites) == 1 && strings.Contains(s.Sites[0].Error, "Diverged") })

@@ -70,6 +70,9 @@ func (r *Recorder) noteBackup(ctx context.Context, backup admin.GoodBackup) (rpc
 
 func (r *Recorder) tellNotes(context.Context, rpc.None) (admin.Notes, error) {
 	told := admin.Notes{LastBackup: r.notebook.read().LastBackup}
+	if closed := r.closed.Load(); closed != nil {
+		told.ClosedAccounts = *closed
+	}
 	for name, limit := range r.knownAccounts().Limits {
 		if limit.Full {
 			told.FullAccounts = append(told.FullAccounts, name)

@@ -105,10 +105,14 @@ type Recorder struct {
 	notebook *Notebook
 	usage    *usage.Collector
 	accounts atomic.Pointer[usage.Accounts]
+	closed   atomic.Pointer[[]string]
 }
 
 // NoteAccounts tells the recorder what the leader has read of the accounts.
 func (r *Recorder) NoteAccounts(accounts usage.Accounts) { r.accounts.Store(&accounts) }
+
+// NoteClosed tells the recorder which accounts a loss has closed.
+func (r *Recorder) NoteClosed(names []string) { r.closed.Store(&names) }
 
 func (r *Recorder) knownAccounts() usage.Accounts { return *r.accounts.Load() }
 

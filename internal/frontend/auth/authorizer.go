@@ -13,6 +13,7 @@
 //  5. Dates and expiry go by the cluster's time, never by this machine's clock. While that time is in
 //     doubt, a signature that may have expired is refused.
 //  6. Of the ways in which a signed string can be divided into fields, at most one is accepted.
+//  7. An account that a loss has closed admits nobody, and its requests get 503.
 package auth
 
 import (
@@ -33,7 +34,6 @@ import (
 	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 )
 
@@ -53,11 +53,6 @@ func (r Resource) detached() Resource {
 	return Resource{r.Service, strings.Clone(r.Account), strings.Clone(strings.ToLower(r.Name))}
 }
 
-// ForWithdrawal names the resource as that package does.
-func (r Resource) ForWithdrawal() withdrawal.Resource {
-	return withdrawal.Resource{Service: string(r.Service), Account: r.Account, Name: r.Name}
-}
-
 // Config is what an Authorizer needs.
 type Config struct {
 	Executor partition.Executor
@@ -68,8 +63,6 @@ type Config struct {
 
 	// Rules looks up a resource's rules. One that does not exist has none. An anonymous look-up is not charged to the account.
 	Rules func(ctx context.Context, of Resource, anonymous bool) (Rules, error)
-
-	Withdrawals *withdrawal.Memory // May be nil.
 
 	Format  *format.Gate    // Nil for the newest.
 	Clock   *clock.Deadline // The process's. Nil for one that never jumps.
@@ -88,8 +81,6 @@ type Authorizer struct {
 
 	// Anonymous callers have a cache of their own, so that they cannot crowd out signed requests.
 	policies, public *recent.Cache[Resource, Rules]
-
-	withdrawals *withdrawal.Memory
 }
 
 // New makes an Authorizer.
@@ -105,8 +96,6 @@ func New(config Config) *Authorizer {
 		checker:   credential.NewChecker(config.Executor, config.Format, config.Clock),
 		policies:  newRulesCache(config, false),
 		public:    newRulesCache(config, true),
-
-		withdrawals: config.Withdrawals,
 	}
 }
 
@@ -193,12 +182,6 @@ func (a *Authorizer) Forget(r *rest.Request, name string) {
 	a.public.Forget(changed)
 }
 
-// Change runs a request's change to a container, a table or a queue, so that no recovery brings back the access that it withdraws.
-func (a *Authorizer) Change(r *rest.Request, name string, change withdrawal.Change, run func() error) error {
-	defer a.Forget(r, name)
-	return a.withdrawals.Around(r.Context(), resource(r, name).ForWithdrawal(), change, run)
-}
-
 // Authenticate checks the request's credentials. The grant is good for as long as r is. Its commands and its
 // transfers fail once those have been revoked.
 func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
@@ -213,7 +196,7 @@ func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
 		err = a.recordSite(r)
 	}
 	if err != nil {
-		return Grant{}, err
+		return Grant{}, cmp.Or(a.directory.current.Load().checkOpen(r.Account), err)
 	}
 	a.record(r, grant)
 	return grant, nil

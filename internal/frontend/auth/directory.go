@@ -68,6 +68,7 @@ type index struct {
 	accounts map[string]*keyring
 	names    []string
 	full     map[string]bool
+	closed   map[string]bool
 	links    map[string]*account.Link
 	uses     map[account.KeyDigest]*keyUse
 	trust    *trust
@@ -161,10 +162,17 @@ func (d *directory) load(ctx context.Context) error {
 func (v *view) reindex(configured []account.Account) {
 	old := v.index
 	v.index = index{accounts: map[string]*keyring{}, full: map[string]bool{}, links: map[string]*account.Link{}, uses: map[account.KeyDigest]*keyUse{}, trust: old.trust}
-	if issuers := v.snapshot.Issuers(); old.trust == nil || !slices.Equal(issuers, old.trust.verifier.Issuers()) {
+	if issuers := v.snapshot.TrustedIssuers(); old.trust == nil || !slices.Equal(issuers, old.trust.verifier.Issuers()) {
 		v.trust = newTrust(issuers)
 	}
+	v.closed = map[string]bool{}
+	for _, name := range v.snapshot.Closed(configured) {
+		v.closed[name] = true
+	}
 	for _, a := range v.snapshot.Accounts(configured) {
+		if v.closed[a.Name] { // So whoever asks is refused, by a fresh view, and checkOpen only words the refusal.
+			a.Keys, a.Assignments, a.DelegationSecret, a.CopySources = nil, nil, nil, nil
+		}
 		v.accounts[a.Name], v.names = v.newKeyring(a, old.uses), append(v.names, a.Name)
 		if a.Link != nil {
 			v.links[a.Name] = a.Link
@@ -173,6 +181,15 @@ func (v *view) reindex(configured []account.Account) {
 			v.full[a.Name] = true
 		}
 	}
+}
+
+var errClosed = rest.Fail("ServerBusy", "The account is closed after a loss of data, until an operator has kept or renewed its access. See strake account reopen.")
+
+func (v *view) checkOpen(account string) error {
+	if v.closed[account] {
+		return errClosed
+	}
+	return nil
 }
 
 func (v *view) newKeyring(a account.Account, earlier map[account.KeyDigest]*keyUse) *keyring {

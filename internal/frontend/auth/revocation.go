@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -34,7 +35,7 @@ func (c *keyCredential) LookUp(ctx context.Context, old credential.Version, fres
 	}
 	ring := v.accounts[c.account]
 	if ring == nil || !slices.ContainsFunc(ring.keys, func(k *key) bool { return bytes.Equal(k.secret, c.key.secret) }) {
-		return old, errKeyReplaced
+		return old, cmp.Or(v.checkOpen(c.account), errKeyReplaced)
 	}
 	if ring.refusesKeys {
 		return old, errKeysRefused

@@ -111,6 +111,11 @@ func (a *Authorizer) assignRoles(r *rest.Request, who *principal, period access.
 // grant. As for a key's signature, the period is checked at first and after a pause, but not as time passes.
 func (c *roleCredential) LookUp(ctx context.Context, old credential.Version, fresh bool) (credential.Version, error) {
 	v, err := c.authorizer.directory.latest(ctx, fresh)
+	if err == nil && v.closed[c.account] && fresh {
+		return old, errClosed
+	} else if err == nil && v.closed[c.account] {
+		return c.LookUp(ctx, old, true)
+	}
 	lapsesAt := old.LapsesAt
 	if err == nil && c.authorizer.directory.hasLapsed(old) {
 		lapsesAt, err = c.authorizer.checkPeriod(ctx, c.period)

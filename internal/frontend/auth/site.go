@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 
 	"strake/internal/frontend/credential"
@@ -24,14 +25,14 @@ func (c *siteCredential) LookUp(ctx context.Context, old credential.Version, fre
 		return old, err
 	}
 	switch ring := v.accounts[c.account]; {
-	case ring != nil && v.links[c.account].ServesClients(c.secondary):
+	case ring != nil && !v.closed[c.account] && v.links[c.account].ServesClients(c.secondary):
 		return ring.version, nil
 	case !fresh:
 		return c.LookUp(ctx, old, true)
 	case ring == nil:
 		return old, errAnonymous
 	}
-	return old, partition.ErrNotPrimary
+	return old, cmp.Or[error](v.checkOpen(c.account), partition.ErrNotPrimary)
 }
 
 // recordSite fails unless this site serves the request's account, and has the request's commands fail once it no longer does.

@@ -9,7 +9,6 @@ import (
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
-	"strake/internal/object/withdrawal"
 )
 
 // containerCall is an operation on a container, or one that lists or searches many.
@@ -33,12 +32,11 @@ func (in *parser) publicAccess() access.Public {
 }
 
 // change runs an operation that gives the container a new ETag, and answers with that.
-func (c *containerCall) change(change withdrawal.Change, run func() (blob.ContainerStatus, error)) error {
-	return c.Auth.Change(c.r, c.container.Name, change, func() error {
-		s, err := run()
-		SetVersion(c.w, s.Modified)
-		return err
-	})
+func (c *containerCall) change(run func() (blob.ContainerStatus, error)) error {
+	defer c.Auth.Forget(c.r, c.container.Name)
+	s, err := run()
+	SetVersion(c.w, s.Modified)
+	return err
 }
 
 func (c *containerCall) createContainer() error {
@@ -47,11 +45,7 @@ func (c *containerCall) createContainer() error {
 		return c.in.invalid
 	}
 	c.w.Status = http.StatusCreated
-	change := withdrawal.Redates
-	if public != access.Private {
-		change = withdrawal.Replaces
-	}
-	return c.change(change, func() (blob.ContainerStatus, error) { return c.container.Create(c.r.Context(), metadata, public) })
+	return c.change(func() (blob.ContainerStatus, error) { return c.container.Create(c.r.Context(), metadata, public) })
 }
 
 func (c *containerCall) deleteContainer() error {
@@ -60,7 +54,8 @@ func (c *containerCall) deleteContainer() error {
 		return c.in.invalid
 	}
 	c.w.Status = http.StatusAccepted
-	return c.Auth.Change(c.r, c.container.Name, withdrawal.Deletes, func() error { return c.container.Delete(c.r.Context(), k) })
+	defer c.Auth.Forget(c.r, c.container.Name)
+	return c.container.Delete(c.r.Context(), k)
 }
 
 // statContainer reads the container, and sets the headers that all its descriptions have.
@@ -90,7 +85,7 @@ func (c *containerCall) setContainerMetadata() error {
 	if c.in.invalid != nil {
 		return c.in.invalid
 	}
-	return c.change(withdrawal.Redates, func() (blob.ContainerStatus, error) { return c.container.SetMetadata(c.r.Context(), metadata, k) })
+	return c.change(func() (blob.ContainerStatus, error) { return c.container.SetMetadata(c.r.Context(), metadata, k) })
 }
 
 func (c *containerCall) getContainerACL() error {
@@ -106,7 +101,7 @@ func (c *containerCall) setContainerACL() error {
 	if c.in.invalid != nil {
 		return c.in.invalid
 	}
-	return c.change(withdrawal.Replaces, func() (blob.ContainerStatus, error) {
+	return c.change(func() (blob.ContainerStatus, error) {
 		return c.container.SetAccess(c.r.Context(), access.Rules{Public: public, Policies: policies}, k)
 	})
 }

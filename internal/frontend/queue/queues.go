@@ -8,7 +8,6 @@ import (
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
-	"strake/internal/object/withdrawal"
 )
 
 const maxListed = 5000
@@ -33,7 +32,8 @@ func (s *service) createQueue(w *rest.Response, r *rest.Request, t target) error
 
 func (s *service) deleteQueue(w *rest.Response, r *rest.Request, t target) error {
 	w.Status = http.StatusNoContent
-	return s.auth.Change(r, t.name.Queue, withdrawal.Deletes, func() error { return s.queues.Delete(r.Context(), t.name) })
+	defer s.auth.Forget(r, t.name.Queue)
+	return s.queues.Delete(r.Context(), t.name)
 }
 
 func (s *service) getMetadata(w *rest.Response, r *rest.Request, t target) error {
@@ -64,9 +64,8 @@ func (s *service) setACL(w *rest.Response, r *rest.Request, t target) error {
 		return err
 	}
 	w.Status = http.StatusNoContent
-	return s.auth.Change(r, t.name.Queue, withdrawal.Replaces, func() error {
-		return s.queues.SetAccess(r.Context(), t.name, access.Rules{Policies: policies})
-	})
+	defer s.auth.Forget(r, t.name.Queue)
+	return s.queues.SetAccess(r.Context(), t.name, access.Rules{Policies: policies})
 }
 
 func (s *service) listQueues(w *rest.Response, r *rest.Request, _ target) error {

@@ -13,7 +13,6 @@ import (
 	"strake/internal/object/table"
 	"strake/internal/object/table/entity"
 	"strake/internal/object/table/filter"
-	"strake/internal/object/withdrawal"
 )
 
 const (
@@ -88,7 +87,8 @@ func (c *call) deleteTable(name string) error {
 		return err
 	}
 	c.w.Status = http.StatusNoContent
-	return asResource(c.auth.Change(c.r, name, withdrawal.Deletes, func() error { return c.catalog.Delete(c.r.Context(), c.r.Account, name) }))
+	defer c.auth.Forget(c.r, name)
+	return asResource(c.catalog.Delete(c.r.Context(), c.r.Account, name))
 }
 
 // asResource rewords the error for a missing table that was addressed as an
@@ -169,8 +169,7 @@ func (c *call) setPolicies(name string) error {
 		return err
 	}
 	c.w.Status = http.StatusNoContent
-	return c.auth.Change(c.r, name, withdrawal.Replaces, func() error {
-		_, err := c.catalog.SetAccess(c.r.Context(), c.r.Account, name, access.Rules{Policies: policies})
-		return err
-	})
+	defer c.auth.Forget(c.r, name)
+	_, err = c.catalog.SetAccess(c.r.Context(), c.r.Account, name, access.Rules{Policies: policies})
+	return err
 }

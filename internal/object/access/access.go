@@ -33,6 +33,9 @@ type Rules struct {
 	Policies []Policy `cbor:"Policies"`
 }
 
+// Grants reports whether the rules may let anybody in.
+func (r Rules) Grants() bool { return r.Public != Private || len(r.Policies) > 0 }
+
 // Append encodes the rules.
 func (r Rules) Append(b []byte) []byte {
 	b = wire.AppendUint(append(b, byte(r.Public)), uint64(len(r.Policies)))

@@ -11,7 +11,8 @@
 //  4. Once a change that takes a key or a role away has succeeded, no range runs a command that only that admitted.
 //     Until format 7, the rows never have a version that was not first announced to the coordinators.
 //  5. A deleted account holds nothing.
-//  6. Where an account takes no writes, only its primary changes its keys and settings.
+//  6. Where an account takes no writes, only its primary changes its keys and settings, unless an operator renews its access.
+//  7. After a loss of data an account admits nobody, until an operator has chosen to keep its access or to renew it.
 package account
 
 import (
@@ -102,8 +103,8 @@ type record struct {
 	Issuers          []oidc.Issuer       `cbor:"Issuers,omitempty"` // Only issuersRecord has any.
 
 	// These need format 8.
-	AccessVersion uint64    `cbor:"AccessVersion,omitempty"` // The rows' version when its credentials last changed. See Memory.
-	Corrections   uint64    `cbor:"Corrections,omitempty"`   // How often a Memory has found that it had gone back.
+	AccessVersion uint64    `cbor:"AccessVersion,omitempty"` // Only 0.8.0 reads it. See accessVersionOf.
+	Confirmed     uint64    `cbor:"Corrections,omitempty"`   // See Snapshot.IsClosed. It never falls. 0.8.0 keeps it, and counts small numbers here.
 	Grantors      []Grantor `cbor:"Grantors,omitempty"`
 	Offsets       Offsets   `cbor:"Offsets,omitempty"`    // Of the rows that other clusters have written. They need format 8.
 	ImportedBy    string    `cbor:"ImportedBy,omitempty"` // The last restore that gave it a backup's settings.

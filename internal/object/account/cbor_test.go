@@ -13,6 +13,7 @@ func TestEncodedBytes(t *testing.T) {
 		"Parting":      Parting{},
 		"LinkFormat8":  LinkFormat8{},
 		"Membership":   Membership{},
+		"Decision":     Decision{},
 		"Grantor":      Grantor{},
 		"Events":       Events{},
 		"Subscription": Subscription{},

@@ -16,7 +16,7 @@ import (
 
 // Commands are those that run at the owner of the accounts' rows.
 func Commands() []*partition.Command {
-	return []*partition.Command{load, store, nextTenant, noteUse, readUse}
+	return append([]*partition.Command{load, store, nextTenant, noteUse, readUse}, withdrawalCommands...)
 }
 
 var (

@@ -1,7 +1,6 @@
 package account
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -17,14 +16,10 @@ var (
 	askConfigured = rpc.Procedure[rpc.None, []Account]{ID: 0x0628, Name: "accounts.configured"}
 	askToReload   = rpc.Procedure[rpc.None, rpc.None]{ID: 0x0629, Name: "accounts.reload"}
 	askForKeyUse  = rpc.Procedure[rpc.None, rpc.None]{ID: 0x062a, Name: "accounts.store-key-use"}
-	askToRemember = rpc.Procedure[rpc.None, rpc.None]{ID: 0x062b, Name: "accounts.remember"} // It needs format 8.
 )
 
-// ServeFrontend has a front-end tell which accounts its configuration names, and read the rows again, save its Memory or store the uses of keys when it is asked to.
-func ServeFrontend(endpoint *rpc.Endpoint, configuration *Configuration, reload, storeKeyUse, awaitSaved func(context.Context) error) {
-	askToRemember.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
-		return rpc.None{}, cmp.Or(reload(ctx), awaitSaved(ctx))
-	})
+// ServeFrontend has a front-end tell which accounts its configuration names, and read the rows again or store the uses of keys when it is asked to.
+func ServeFrontend(endpoint *rpc.Endpoint, configuration *Configuration, reload, storeKeyUse func(context.Context) error) {
 	askForKeyUse.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) { return rpc.None{}, storeKeyUse(ctx) })
 	askConfigured.Serve(endpoint, func(ctx context.Context, _ rpc.None) ([]Account, error) { return configuration.Accounts(ctx) })
 	askToReload.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) { return rpc.None{}, reload(ctx) })
@@ -33,18 +28,6 @@ func ServeFrontend(endpoint *rpc.Endpoint, configuration *Configuration, reload,
 // Spread has the front-ends read the accounts again, and returns how many did not. Those follow as after any change, or stop serving.
 func Spread(ctx context.Context, frontends []rpc.Caller) (silent int) {
 	return askAll(ctx, askToReload, reloadTimeout, frontends)
-}
-
-// Remembering returns a Registry, and what must follow its changes. If any has ended a credential, that has the
-// front-ends store it in their Memory, so that it outlives a recovery. Those that do not answer soon are passed over.
-func (g Registry) Remembering(ctx context.Context, frontends []rpc.Caller) (_ Registry, finish func()) {
-	var hasWithdrawn atomic.Bool
-	g.onWithdrawal = func() { hasWithdrawn.Store(true) }
-	return g, func() {
-		if hasWithdrawn.Load() {
-			askAll(ctx, askToRemember, askTimeout, frontends)
-		}
-	}
 }
 
 // GatherKeyUse has the front-ends store the uses of keys that they have seen, and returns how many did not.

@@ -43,10 +43,10 @@ func (r record) checkIsOwn() error {
 }
 
 // checkReplaces refuses a change that the account's primary would never hear of, and would later undo. Issuers
-// belong to a cluster, so any site may drop all the grants of one. It may also withdraw again what a recovery has brought back.
+// belong to a cluster, so any site may drop all the grants of one. It may also renew access after a loss.
 func (r record) checkReplaces(old record) error {
 	refusal := old.checkIsOwn()
-	if refusal == nil || r.FollowedTerm > old.FollowedTerm || r.FollowedVersion > old.FollowedVersion || r.Corrections > old.Corrections {
+	if refusal == nil || r.FollowedTerm > old.FollowedTerm || r.FollowedVersion > old.FollowedVersion || r.Confirmed > old.Confirmed {
 		return nil
 	}
 	if old.Amends && !r.Amends { // It is being seeded with the keys that its front-ends have been admitting.

@@ -27,6 +27,9 @@ func (a Account) WithoutKeys() Account {
 func (g Registry) Import(ctx context.Context, a Account, supplied []Account, restore string) error {
 	_, err := g.change(ctx, a.Name, func(s Snapshot) (r record, err error) {
 		r, _ = s.find(a.Name)
+		if (r.Name == "" || r.Deleted != 0) && !includes(g.Configured, a.Name) { // It has no access from before a loss.
+			r.Confirmed = s.LeastVersion()
+		}
 		r.Name, r.Amends, r.Deleted = a.Name, r.awaitsSeed() && includes(g.Configured, a.Name), 0
 		if r.ImportedBy != restore {
 			r.importSettings(a, s)

@@ -48,6 +48,9 @@ func (g Registry) Trust(ctx context.Context, issuer oidc.Issuer) error {
 		return err
 	}
 	_, err := g.change(ctx, issuersRecord, func(s Snapshot) (record, error) {
+		if len(s.TrustedIssuers()) < len(s.Issuers()) {
+			return record{}, errors.New("the issuers are from before a loss of data; reopen the accounts first, as strake status says")
+		}
 		var others []oidc.Issuer
 		issuer.Generation = rand.Uint64() // It must differ from those at other sites too.
 		for _, old := range s.Issuers() {
@@ -62,7 +65,9 @@ func (g Registry) Trust(ctx context.Context, issuer oidc.Issuer) error {
 		if len(others) >= maxIssuers {
 			return record{}, fmt.Errorf("a cluster can trust only %d issuers", maxIssuers)
 		}
-		return recordOfIssuers(append(others, issuer)), nil
+		r := recordOfIssuers(append(others, issuer))
+		r.Confirmed = s.LeastVersion()
+		return r, nil
 	})
 	if err != nil {
 		return err

@@ -68,15 +68,23 @@ func (g Registry) SetKey(ctx context.Context, name string, slot int, key []byte)
 	}
 	return g.change(ctx, name, func(s Snapshot) (record, error) {
 		r, err := g.ownRecord(s, name)
-		r.Keys[slot], r.Seeded[slot] = key, false
-		if err == nil && key == nil {
-			err = g.renew(&r, slot)
-		}
-		if s.Format() < format.V9 {
-			r.KeyEdits[slot] = keyEdits{Rotated: keyFingerprint(slot, r.Keys[slot])}
+		if err == nil {
+			err = g.replaceKey(s, &r, slot, key)
 		}
 		return r, err
 	})
+}
+
+// replaceKey makes a fresh key if it is given none.
+func (g Registry) replaceKey(s Snapshot, r *record, slot int, key []byte) (err error) {
+	r.Keys[slot], r.Seeded[slot] = key, false
+	if key == nil {
+		err = g.renew(r, slot)
+	}
+	if s.Format() < format.V9 {
+		r.KeyEdits[slot] = keyEdits{Rotated: keyFingerprint(slot, r.Keys[slot])}
+	}
+	return err
 }
 
 func (g Registry) renew(r *record, slot int) error {

@@ -31,8 +31,7 @@ type Registry struct {
 	Served     []Account // As the front-ends' own configuration has them. Only a restore needs that.
 	Random     io.Reader // The source of keys: crypto/rand's Reader.
 
-	onWithdrawal func()    // See Remembering.
-	latest       *Snapshot // If not nil, the rows as its last change left them.
+	latest *Snapshot // If not nil, the rows as its last change left them.
 }
 
 // ForManyChanges returns a Registry for one goroutine, which reads all the accounts only when another has changed them.
@@ -70,7 +69,7 @@ func (g Registry) Create(ctx context.Context, name string) (Account, error) {
 				return record{}, err
 			}
 		}
-		fresh := record{Name: name, Link: old.Link.afterDeletion()}
+		fresh := record{Name: name, Link: old.Link.afterDeletion(), Confirmed: s.LeastVersion()}
 		err := errors.Join(g.renew(&fresh, 0), g.renew(&fresh, 1), settings.Clear(ctx, g.Executor, name))
 		return fresh, err
 	})
@@ -146,16 +145,13 @@ func (g Registry) change(ctx context.Context, name string, decide func(Snapshot)
 		}
 		old, _ := s.find(name)
 		r.rememberKeysOf(old, s.Format())
-		r.AccessVersion = s.accessVersionOf(r, old)
+		r.AccessVersion, r.Confirmed = s.accessVersionOf(r, old), max(r.Confirmed, old.Confirmed)
 		err = s.store(ctx, g.Executor, g.Announce, r)
 		if _, overtaken := errors.AsType[*partition.Refusal](err); overtaken {
 			continue
 		}
 		if err == nil {
 			*latest = s.after(r)
-		}
-		if err == nil && g.onWithdrawal != nil && r.endsCredentialOf(old) {
-			g.onWithdrawal()
 		}
 		if err == nil && r.withdrawsAccessOf(old) {
 			err = catalog.FinishRevocation(ctx, g.Executor, KeyScope(name))

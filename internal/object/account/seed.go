@@ -94,6 +94,10 @@ func (c *Configuration) reconcile(s Snapshot, a Account) (record, error) {
 		return r, cmp.Or(r.checkNotEdited(a, c.earlier), r.checkNotOutdated(a), errUnchanged)
 	case r.awaitsSeed():
 		return r.seededWith(a), r.checkNotOutdated(a)
+	case s.IsClosed(a.Name) && r.checkAgrees(a) != nil: // It may have forgotten the file's keys, which must stop no node in a disaster.
+		r.Seeded = [KeyCount]bool{}
+		r.addFormerKeys(unknown...)
+		return r, nil
 	case !c.isAccepted():
 		return r, cmp.Or(r.checkAgrees(a), errUnchanged)
 	case len(unknown) > 0: // The file has not been edited: the row replaced these before format 9, or has gone back.

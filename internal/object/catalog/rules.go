@@ -22,14 +22,14 @@ func rulesScope(home []byte, name string) *access.Scope {
 	return &access.Scope{Name: string(keys.Unescape(home)), Home: home, Within: within, EmptyRead: access.EmptyRead}
 }
 
-// Rules returns a name's access rules, their version, and when the entry was last modified. A name that does not exist has none.
+// Rules returns a name's access rules and their version. A name that does not exist has none.
 // It waits for a delete that is under way, whose minimum version would otherwise admit the rules that it is about to remove.
-func (c *Catalog) Rules(ctx context.Context, account, name string) (rules access.Rules, version uint64, modified base.Ticks, err error) {
+func (c *Catalog) Rules(ctx context.Context, account, name string) (rules access.Rules, version uint64, err error) {
 	a, err := c.lookUpOpen(ctx, account, name)
 	if c.isNotFound(err) {
-		return access.Rules{}, 0, 0, nil
+		return access.Rules{}, 0, nil
 	}
-	return a.entry.Access, a.version, base.TicksOf(a.entry.Modified), err
+	return a.entry.Access, a.version, err
 }
 
 // SetAccess replaces an entry's Access. The old rules admit nobody once it has succeeded.
@@ -37,12 +37,7 @@ func (c *Catalog) SetAccess(ctx context.Context, account, name string, rules acc
 	return c.RunAndEnforce(ctx, account, name, setAccess, rules.Append(nil))
 }
 
-// NarrowAccess is SetAccess for what access.Kept.Narrow leaves. It needs format 8.
-func (c *Catalog) NarrowAccess(ctx context.Context, account, name string, to access.Kept) error {
-	_, err := c.RunAndEnforce(ctx, account, name, narrowAccess, wire.Marshal(to))
-	return err
-}
-
+// narrowAccess is sent only by front-ends of 0.8.0, during an upgrade.
 var narrowAccess = EntryCommand(0xda, "catalog.narrow-access", partition.Deletes, func(tx partition.Tx, e *Entry, args []byte) ([]byte, error) {
 	var kept access.Kept
 	err := wire.Unmarshal(args, &kept)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"strake/internal/base"
 	"strake/internal/object/access"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -65,8 +64,6 @@ type Description struct {
 
 	// Incarnation changes whenever the queue is created or cleared. It may be zero before format 7.
 	Incarnation uint64
-
-	AccessSetAt base.Ticks // It is zero unless that was at format 8 or later.
 }
 
 // Inspect is Describe, with the queue's incarnation.
@@ -79,9 +76,6 @@ func (c Client) Inspect(ctx context.Context, name Name) (Description, error) {
 	d := Description{Messages: int64(r.Uint()), Properties: readProperties(&r)}
 	if r.Len() > 0 {
 		d.Incarnation = r.Uint()
-	}
-	if r.Len() > 0 {
-		d.AccessSetAt = base.Ticks(r.Int())
 	}
 	return d, r.Err()
 }

@@ -13,7 +13,7 @@ import (
 
 // Commands are those that run at a queue's owner.
 func Commands() []*partition.Command {
-	return []*partition.Command{create, describe, backlog, setMetadata, setAccess, narrowAccess, drop, empty, list, put, deliver, receive, peek, peekFrom, sweep, update, remove, endLoad, leap, importSettings, emptyRead}
+	return []*partition.Command{create, describe, backlog, setMetadata, setAccess, dropAccess, narrowAccess, drop, empty, list, put, deliver, receive, peek, peekFrom, sweep, update, remove, endLoad, leap, importSettings, emptyRead}
 }
 
 var (

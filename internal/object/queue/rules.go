@@ -2,7 +2,6 @@ package queue
 
 import (
 	"cmp"
-	"context"
 
 	"github.com/zeebo/xxh3"
 
@@ -45,12 +44,7 @@ func (q *queue) checkRules(credentials []partition.Guard) error {
 	return nil
 }
 
-// NarrowAccess is SetAccess for what access.Kept.Narrow leaves. It needs format 8.
-func (c Client) NarrowAccess(ctx context.Context, name Name, to access.Kept) error {
-	_, err := c.run(ctx, narrowAccess, name, nil, wire.Marshal(to))
-	return err
-}
-
+// narrowAccess is sent only by front-ends of 0.8.0, during an upgrade.
 var narrowAccess = command(0xdb, "queue.narrow-access", partition.Deletes, func(q *queue, _ wire.Reader, body []byte) ([]byte, error) {
 	var kept access.Kept
 	p, err := getProperties(q.tx, q.boundary)

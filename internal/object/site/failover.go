@@ -143,6 +143,9 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 		if err := s.allowForLoss(ctx, name, link.Standing, accounts.Format()); err != nil {
 			return err
 		}
+		if err := s.confirmAccess(ctx, name, link); err != nil {
+			return err
+		}
 	}
 	// The second time keeps a lease that the old primary has shown as over from coming back.
 	if err := cmp.Or(s.Accounts.EnforceAll(ctx, name), wait.Sleep(ctx, max(maxEarly, maxRunTimeApart))); err != nil {
@@ -150,6 +153,20 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 	}
 	_, err = s.move(ctx, name, link, link.Standing.Then(role))
 	return err
+}
+
+// confirmAccess comes while the site is Seizing, since it has missed whatever the primary withdrew after the Last Sync Time.
+func (s Site) confirmAccess(ctx context.Context, name string, link account.Link) error {
+	choice := account.Keep
+	if s.RenewAccess {
+		choice = account.Renew
+	}
+	return s.Accounts.ConfirmForPromotion(ctx, name, choice, func(now account.Link) error {
+		if now.Standing != link.Standing {
+			return errLinkChanged
+		}
+		return nil
+	})
 }
 
 // allowForLoss mends what spans partition keys, each of which may have lost more or less of its history.

@@ -12,7 +12,6 @@ import (
 	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/wire"
@@ -221,11 +220,7 @@ func (s Site) wipe(ctx context.Context, name string, link account.Link, term uin
 	err = walk(ctx, executor, name, func(ctx context.Context, left keys.Interval) ([]byte, error) {
 		return visitRows(ctx, executor, left, wipeCommand, args)
 	})
-	accounts, loadErr := account.Load(ctx, executor, account.Snapshot{})
-	if err == nil && accounts.Format() >= format.V8 {
-		err = withdrawal.Discard(ctx, executor, name, term)
-	}
-	if err := cmp.Or(err, loadErr); err != nil {
+	if err != nil {
 		return link, err
 	}
 	return link, s.Accounts.EnforceAll(ctx, name) // Front-ends forget the names that have gone.

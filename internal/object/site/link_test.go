@@ -18,7 +18,6 @@ import (
 	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/queue"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 	"strake/test/must"
 )
@@ -248,29 +247,10 @@ func TestALosslessRebuildMendsNoLinkThatHadDivergedBefore(t *testing.T) {
 		withLinkedSites(t, func(ctx context.Context, w *twoSites) {
 			const forcedSeal, rebuild = 1 << 32, 1 << 40
 			w.rows[i].LeastVersion.Store(rebuild)
-			must.Succeed(w, KeepLinks(ctx, w.rows[i], forcedSeal, rebuild))
+			must.Succeed(w, errors.Join(w.sites[i].Accounts.Reopen(ctx, acme, account.Keep), KeepLinks(ctx, w.rows[i], forcedSeal, rebuild)))
 			w.expectRefusal(w.pair(0).Link(ctx, false), "replicates nothing")
 			must.Succeed(w, errors.Join(KeepLinks(ctx, w.rows[i], 0, rebuild), w.pair(0).Link(ctx, false)))
 		})
-	}
-}
-
-func TestTheSecondaryHearsOfWithdrawnAccess(t *testing.T) {
-	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
-		must.Succeed(w, withdrawal.Add(ctx, w.rows[0], acme, []withdrawal.Note{{Service: "queue", Name: jobs.Queue, Term: w.link(0).Standing.Term, Rank: 1}}))
-		must.Succeed(w, w.keeper(0).sendAccount(ctx))
-		if notes := must.Get(withdrawal.Shared(ctx, w.rows[1], acme)); len(notes) != 1 {
-			w.Errorf("the secondary has the notes %v", notes)
-		}
-	})
-}
-
-func TestAWipeEndsTheNotesOfWhatItDeletes(t *testing.T) {
-	w, ctx := newTwoSites(t), t.Context()
-	must.Succeed(t, withdrawal.Add(ctx, w.rows[1], acme, []withdrawal.Note{{Service: "queue", Name: jobs.Queue}}))
-	must.Succeed(t, w.pair(0).Link(ctx, false))
-	if notes := must.Get(withdrawal.Shared(ctx, w.rows[1], acme)); len(notes) > 0 {
-		t.Errorf("the secondary has the notes %v", notes)
 	}
 }
 

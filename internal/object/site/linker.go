@@ -16,7 +16,6 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/events"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -186,14 +185,14 @@ func (k *keeper) sendAccount(ctx context.Context) error {
 		return err
 	} else if k.link.Standing != k.inForce {
 		return errLinkChanged
+	} else if err := k.known.CheckOpen(k.name); err != nil { // The other site's keys and grants may be later than these.
+		return err
 	}
 	update := accountUpdate{Account: k.known.Shared(k.name), Version: k.known.Version, Seeding: k.link.Seeding}
-	var notesErr error
 	if k.known.Format() >= format.V8 {
 		update.LastSync = k.synced.proposed
-		update.Withdrawals, notesErr = withdrawal.Shared(ctx, k.Executor, k.name)
 	}
-	return errors.Join(k.post(ctx, append(k.Courier.newDataMessage(accountMessage, k.link), wire.Marshal(update)...)), keysErr, notesErr)
+	return errors.Join(k.post(ctx, append(k.Courier.newDataMessage(accountMessage, k.link), wire.Marshal(update)...)), keysErr)
 }
 
 func (k *keeper) post(ctx context.Context, message []byte) error {

@@ -7,7 +7,6 @@ import (
 	"strake/internal/base"
 	"strake/internal/format"
 	"strake/internal/object/account"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 	"strake/internal/wire"
 )
@@ -56,9 +55,7 @@ type accountUpdate struct {
 	Version uint64          `cbor:"Version"`
 	Seeding bool            `cbor:"Seeding"`
 
-	// These need format 8.
-	Withdrawals []withdrawal.Note `cbor:"Withdrawals,omitempty"`
-	LastSync    base.Ticks        `cbor:"LastSync,omitempty"` // A secondary that finds it in the future takes the rest, and answers errEarly.
+	LastSync base.Ticks `cbor:"LastSync,omitempty"` // A secondary that finds it in the future takes the rest, and answers errEarly.
 }
 
 func newMessage(kind byte, link account.Link) []byte {

@@ -33,6 +33,8 @@ type Site struct {
 
 	// AcceptDataLoss lets a secondary be promoted that may have forgotten writes from before the Last Sync Time.
 	AcceptDataLoss bool
+	// RenewAccess has Seize renew the account's access, which it otherwise keeps. See account.Choice.
+	RenewAccess bool
 }
 
 // Pair is an account's two sites. Each of its methods, and of a Site's, can be run again after an interruption at any point.
@@ -102,7 +104,7 @@ func (p Pair) loadBoth(ctx context.Context) (first, second account.Snapshot, err
 	began := time.Now()
 	first, firstErr := account.Load(ctx, p.From.Accounts.Executor, account.Snapshot{})
 	second, secondErr := account.Load(ctx, p.To.Accounts.Executor, account.Snapshot{})
-	err = cmp.Or(firstErr, secondErr)
+	err = cmp.Or(firstErr, secondErr, first.CheckOpen(p.Account))
 	if apart := first.RunTime().Sub(second.RunTime()).Abs() - time.Since(began); err == nil && apart > maxRunTimeApart && !p.AcceptRunTimes && !shareClock(first, second) {
 		err = fmt.Errorf("the sites' run times are %s apart, so a failover moves the ends of leases, messages and soft deletes by that much; finalize the upgrade of both, or give --accept-run-times to go on", apart.Round(time.Second))
 	}
@@ -120,7 +122,7 @@ func checkFormats(primary, secondary format.Version) error {
 // copyAccount also takes the configured keys that the primary's front-ends have yet to note.
 func (p Pair) copyAccount(ctx context.Context, to account.Link) error {
 	accounts, err := account.Load(ctx, p.From.Accounts.Executor, account.Snapshot{})
-	if err != nil {
+	if err := cmp.Or(err, accounts.CheckOpen(p.Account)); err != nil {
 		return err
 	}
 	shared := accounts.Shared(p.Account)

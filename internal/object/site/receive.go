@@ -13,7 +13,6 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/settings"
-	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -61,7 +60,7 @@ func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, 
 		case kind == itemsMessage:
 			return v.takeItems(ctx, name, *link, term, date, content)
 		case kind == accountMessage:
-			return v.follow(ctx, name, *link, term, content)
+			return v.follow(ctx, name, term, content)
 		case kind == clockMessage:
 			return followClock(ctx, v.Accounts, name, term, v.withLead(ctx, name, content))
 		}
@@ -90,7 +89,7 @@ func (v Receiver) takeItems(ctx context.Context, name string, link account.Link,
 	return v.apply(ctx, name, append(wire.AppendUint(args, link.Standing.Guard(name).Version), date...), items)
 }
 
-func (v Receiver) follow(ctx context.Context, name string, link account.Link, term uint32, content []byte) error {
+func (v Receiver) follow(ctx context.Context, name string, term uint32, content []byte) error {
 	var update accountUpdate
 	if err := wire.Unmarshal(content, &update); err != nil {
 		return err
@@ -99,8 +98,8 @@ func (v Receiver) follow(ctx context.Context, name string, link account.Link, te
 	if err := v.Accounts.Follow(ctx, update.Account, term, update.Version, update.Seeding); err != nil {
 		return err
 	}
-	if err := withdrawal.Follow(ctx, v.Accounts.Executor, name, update.Withdrawals, update.LastSync, link.LeastVersion); err != nil || update.LastSync == 0 {
-		return err
+	if update.LastSync == 0 {
+		return nil
 	}
 	return checkIsPast(ctx, v.Accounts.Executor, name, update.LastSync)
 }

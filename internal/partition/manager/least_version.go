@@ -10,10 +10,6 @@ import (
 	"strake/internal/stream"
 )
 
-// lossStride is how far the least version jumps for each loss that an operator accepts. No catalog
-// changes that often, and 256 of them make a coordinator.RecoveryStride.
-const lossStride = 1 << 32
-
 // RaiseLeastVersion must come before anything that may make a range go back. If the range holds a catalog, its
 // versions go back too, while caches and the minimum versions of other ranges do not. See partition.Tx.LeastVersion.
 func (s *Service) RaiseLeastVersion(ctx context.Context) error {
@@ -23,21 +19,22 @@ func (s *Service) RaiseLeastVersion(ctx context.Context) error {
 	return errNotLeading
 }
 
+// LeastVersion is partition.Tx.LeastVersion, as every range that this leader opens or orders has it.
+func (m *Manager) LeastVersion() (least uint64) {
+	m.locked(func() { least = max(m.least, m.term.Epoch().RecoveryBase()) })
+	return least
+}
+
 // LeastVersionIn returns how far operators' orders had raised the least version, in a copy of the managers' state.
 func LeastVersionIn(state coordinator.State) (uint64, error) {
 	var latest settings
-	for _, encoded := range slices.Concat(state.Chunks, state.Changes) {
-		err := coordinator.DecodeOps(encoded, func(op coordinator.Op) error {
-			if op.Key != settingsKey {
-				return nil
-			}
-			return decode(op.Key, op.Value, &latest)
-		})
-		if err != nil {
-			return 0, err
+	err := state.Replay(func(op coordinator.Op) error {
+		if op.Key != settingsKey {
+			return nil
 		}
-	}
-	return latest.LeastVersion, nil
+		return decode(op.Key, op.Value, &latest)
+	})
+	return latest.LeastVersion, err
 }
 
 // raiseLeastVersion returns once every server that is not down refuses the versions so far, and no other can write.
@@ -52,7 +49,7 @@ func (m *Manager) raiseLeastVersion(ctx context.Context) error {
 	minVersion := m.term.Epoch().RecoveryBase()
 	nextMinVersion := minVersion + coordinator.RecoveryStride // A recovery goes on from there, and so must be ahead of every loss.
 	m.locked(func() {
-		least = max(m.settings.LeastVersion, minVersion) + lossStride
+		least = max(m.settings.LeastVersion, minVersion) + partition.LossStride
 		if least < nextMinVersion {
 			m.settings.LeastVersion = least
 			m.term.Submit(m.settings.put())

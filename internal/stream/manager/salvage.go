@@ -92,6 +92,11 @@ func (sv *salvager) prepareLoss(ctx context.Context, waiting []stream.Extent) er
 	})
 }
 
+// EndLoss follows an operator's decision about the last loss, which must not stand for a later one.
+func (m *Manager) EndLoss() {
+	m.salvager.locked(func() { m.salvager.prepared = nil })
+}
+
 // checkNoCopyIsMissed comes before a forced seal. An operator gives up what is on the nodes that are down, and no more.
 // After a recovery the extent may have moved, and then its record does not even say which nodes to wait for.
 func (sv *salvager) checkNoCopyIsMissed(e *extent, heard *evidence, wereUp []string) error {

@@ -9,22 +9,11 @@ import (
 )
 
 // Kept is what a resource's rules granted at one time. Whatever else earlier rules granted had been withdrawn by then.
+// Only front-ends of 0.8.0 send one, during an upgrade.
 type Kept struct {
-	At       base.Ticks `cbor:"At" json:"at"` // A timestamp of the resource's range.
-	Public   Public     `cbor:"Public,omitempty" json:"public,omitempty"`
-	Policies []uint64   `cbor:"Policies,omitempty" json:"policies,omitempty"` // Their digests.
-}
-
-// Grants reports whether the rules may let anybody in.
-func (r Rules) Grants() bool { return r.Public != Private || len(r.Policies) > 0 }
-
-// KeptAt describes rules that were read after that time.
-func (r Rules) KeptAt(at base.Ticks) Kept {
-	k := Kept{At: at, Public: r.Public}
-	for _, p := range r.Policies {
-		k.Policies = append(k.Policies, p.digest())
-	}
-	return k
+	At       base.Ticks `cbor:"At"` // A timestamp of the resource's range.
+	Public   Public     `cbor:"Public,omitempty"`
+	Policies []uint64   `cbor:"Policies,omitempty"` // Their digests.
 }
 
 func (p Policy) digest() uint64 {

@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/object/account"
+	"strake/internal/wait"
+)
+
+// Decide has the leader reopen the accounts that the latest loss has closed, as soon as their ranges are served.
+func (c *Client) Decide(ctx context.Context, choice account.Choice) (account.Decision, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	d, err := ask(ctx, c, account.Decide, choice)
+	if c.isOldLeader(err) {
+		return c.decideForOldLeader(ctx, choice)
+	}
+	return d, err
+}
+
+// AwaitReopened reports whether every account is open, once that is so or the timeout has passed.
+func (c *Client) AwaitReopened(ctx context.Context, d account.Decision, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	accounts, err := c.Accounts(ctx)
+	if err != nil {
+		return false
+	}
+	for known := (account.Snapshot{}); ; {
+		if s, err := account.Load(ctx, accounts.Executor, known); err == nil && s.LeastVersion() >= d.LeastVersion {
+			known = s
+			if !standIn(ctx, accounts, s, d) && !s.Awaits(d, accounts.Configured) {
+				return len(s.Closed(accounts.Configured)) == 0
+			}
+		}
+		if wait.Sleep(ctx, retryPause) != nil {
+			return false
+		}
+	}
+}
+
+func accountsClosed(s *Status) string {
+	const cause = " since the cluster accepted a loss of data, which may have undone a withdrawal of access."
+	return sentence(s.ClosedAccounts, "The account %s is closed"+cause+" Its requests get 503.", "The accounts %s are closed"+cause+" Their requests get 503.")
+}

@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"strake/internal/admin"
+	"strake/internal/object/account"
+)
+
+const (
+	// A command that has accepted a loss waits so long for the accounts. The leader goes on after that.
+	reopenWait = 10 * time.Second
+
+	accessChoices = `  keep   admits by what is stored, though a key, a grant or a policy that was withdrawn lately may work again.
+  renew  replaces both keys of each account, and drops all grants, issuers, copy sources, webhook URLs,
+         public access and stored policies. Every client then needs a new key or grant.`
+
+	accessHelp = `
+
+A loss may undo a withdrawal of access, so this asks at the start what is to become of access.
+Without a terminal, give --keep-access or --renew-access.
+
+` + accessChoices
+)
+
+var errNoChoice = errors.New("nothing was done, since a loss of data may undo a withdrawal of access: " +
+	"give --keep-access to admit by what is stored, or --renew-access to replace all keys and drop all grants, public access and policies")
+
+// accessFlags are those of a command that accepts a loss.
+type accessFlags struct{ keep, renew bool }
+
+func addAccessFlags(cmd *cobra.Command) *accessFlags {
+	f := new(accessFlags)
+	cmd.Long += accessHelp
+	cmd.Flags().BoolVar(&f.keep, "keep-access", false, "admit by the keys, grants and policies that are stored")
+	cmd.Flags().BoolVar(&f.renew, "renew-access", false, "replace all keys, and drop all grants, public access and policies")
+	return f
+}
+
+// choose must come before the command changes anything.
+func (f *accessFlags) choose(cmd *cobra.Command, client *admin.Client) (choice account.Choice, err error) {
+	switch input, isFile := cmd.InOrStdin().(*os.File); {
+	case f.keep && f.renew:
+		return 0, errors.New("give only one of --keep-access and --renew-access")
+	case f.keep:
+		choice = account.Keep
+	case f.renew:
+		choice = account.Renew
+	case isFile && term.IsTerminal(int(input.Fd())):
+		choice, err = askForChoice(cmd.Context(), input, cmd.ErrOrStderr())
+	default:
+		err = errNoChoice
+	}
+	if choice == account.Renew {
+		err = client.CheckCanRenew(cmd.Context())
+	}
+	return choice, err
+}
+
+// askForChoice has no default, so a stray Enter chooses nothing.
+func askForChoice(ctx context.Context, in io.Reader, out io.Writer) (account.Choice, error) {
+	fmt.Fprintf(out, "A loss of data may undo a withdrawal of access. What is to become of access?\n\n%s\n\n", accessChoices)
+	chosen := make(chan account.Choice, 1)
+	go func() { // A read cannot be interrupted.
+		defer close(chosen)
+		choices := map[string]account.Choice{"keep": account.Keep, "renew": account.Renew}
+		for lines := bufio.NewScanner(in); ; {
+			fmt.Fprint(out, "Type keep or renew: ")
+			if !lines.Scan() {
+				return
+			} else if choice, found := choices[strings.ToLower(strings.TrimSpace(lines.Text()))]; found {
+				chosen <- choice
+				return
+			}
+		}
+	}()
+	select {
+	case choice, ok := <-chosen:
+		if ok {
+			return choice, nil
+		}
+	case <-ctx.Done():
+	}
+	return 0, errNoChoice
+}
+
+// accessOutcome is what a command that has accepted a loss says of the accounts.
+type accessOutcome string
+
+const (
+	accessKept    accessOutcome = "kept"
+	accessRenewed accessOutcome = "renewed"
+	accessClosed  accessOutcome = "closed"
+)
+
+func (o accessOutcome) explain() string {
+	switch o {
+	case accessKept:
+		return "The accounts are open, with their access as it is stored."
+	case accessRenewed:
+		return "The accounts are open, with their access renewed: strake account keys NAME shows the new keys."
+	}
+	return "Some accounts are closed until their ranges are served. If strake status still says accounts-closed then, run strake account reopen."
+}
+
+func awaitReopened(ctx context.Context, client *admin.Client, d account.Decision, timeout time.Duration) accessOutcome {
+	switch {
+	case !client.AwaitReopened(ctx, d, timeout):
+		return accessClosed
+	case d.Choice == account.Renew:
+		return accessRenewed
+	}
+	return accessKept
+}
+
+// afterLoss follows an order that may have closed the accounts, as even one that has failed may. It returns that failure, if any.
+func afterLoss(ctx context.Context, client *admin.Client, choice account.Choice, failure error) (accessOutcome, error) {
+	d, err := client.Decide(ctx, choice)
+	switch {
+	case failure != nil && err != nil:
+		return "", fmt.Errorf("%w; the accounts may be closed until you run this again, or strake account reopen", failure)
+	case err != nil:
+		return "", fmt.Errorf("that is done, but the accounts stay closed until you run strake account reopen: %w", err)
+	case failure != nil:
+		return "", failure
+	}
+	return awaitReopened(ctx, client, d, reopenWait), nil
+}
+
+func reopenAccountsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "reopen [NAME]", Short: "Open the accounts that a loss of data has closed, or one of them", Args: cobra.MaximumNArgs(1),
+		Long: `Open the accounts that a loss of data has closed, or one of them.
+
+A forced recovery, a forced seal and the reopening of a range close every account, and reopen them
+as the operator chose. This is for when such a command was interrupted, or when one account is to
+be treated otherwise. It leaves an open account alone, and can be run again.`,
+	}
+	flags := addAccessFlags(cmd)
+	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		ctx, cancel := context.WithCancel(cmd.Context())
+		defer cancel()
+		registry, err := client.Accounts(ctx)
+		if err != nil {
+			return err
+		}
+		closed, err := closedAmong(ctx, client, &registry, args)
+		if err != nil {
+			return err
+		} else if len(closed) == 0 {
+			return report(cmd, map[string]any{"reopened": []string{}}, "Nothing was changed, since no such account is closed.")
+		}
+		choice, err := flags.choose(cmd, client)
+		if err == nil {
+			err = reopenAccounts(ctx, client, registry, choice, args)
+		}
+		if err != nil {
+			return err
+		}
+		outcome := map[account.Choice]accessOutcome{account.Keep: accessKept, account.Renew: accessRenewed}[choice]
+		return report(cmd, map[string]any{"reopened": closed, "access": outcome}, "Reopened %s. %s", strings.Join(closed, ", "), outcome.explain())
+	})
+}
+
+// closedAmong returns the closed ones among the named accounts, or among all. It adds the front-ends' accounts to the registry.
+func closedAmong(ctx context.Context, client *admin.Client, registry *account.Registry, names []string) ([]string, error) {
+	registry.Configured = account.Union(account.AskConfigured(ctx, frontendsOf(client)), registry.Configured)
+	s, err := account.Load(ctx, registry.Executor, account.Snapshot{})
+	if err != nil {
+		return nil, fmt.Errorf("the accounts cannot be read; strake status says why: %w", err)
+	}
+	for _, name := range names {
+		if _, found := s.Find(name, registry.Configured); !found {
+			return nil, fmt.Errorf("there is no account %s", name)
+		}
+	}
+	return slices.DeleteFunc(s.Closed(registry.Configured), func(name string) bool { return len(names) > 0 && name != names[0] }), nil
+}
+
+func reopenAccounts(ctx context.Context, client *admin.Client, registry account.Registry, choice account.Choice, names []string) error {
+	if len(names) > 0 {
+		if _, err := client.Decide(ctx, account.AsBefore); err != nil { // The next loss must close it again.
+			return err
+		}
+		return registry.Reopen(ctx, names[0], choice)
+	}
+	const timeout = time.Minute
+	d, err := client.Decide(ctx, choice)
+	if err == nil && awaitReopened(ctx, client, d, timeout) == accessClosed {
+		return errors.New("some accounts are still closed, and the leader goes on with them; strake status names them, and any ranges that they wait for")
+	}
+	return err
+}

@@ -1,0 +1,152 @@
+package account
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"strake/internal/object/catalog"
+	"strake/internal/object/queue"
+)
+
+// Choice is what an operator wants of access after a loss. The numbers are stored.
+type Choice uint8
+
+// Choices.
+const (
+	// AsBefore leaves closed what is closed. It is for a rebuild that loses nothing.
+	AsBefore Choice = 0
+	// Keep admits by what the rows say, though that may have been withdrawn.
+	Keep Choice = 1
+	// Renew does what a restore does. It replaces the keys, and drops the grants, the issuers, the copy sources,
+	// the webhooks' URLs, the public access and the stored policies.
+	Renew Choice = 2
+)
+
+// Reopen opens an account if it is closed. That is its last step, so it can be repeated after an interruption at any point.
+func (g Registry) Reopen(ctx context.Context, name string, choice Choice) error {
+	s, err := g.load(ctx)
+	if err == nil {
+		_, err = g.recordOf(s, name)
+	}
+	if err != nil {
+		return err
+	}
+	return g.reopen(ctx, name, choice, s.LeastVersion())
+}
+
+// reopen is for a choice that was made at one least version.
+func (g Registry) reopen(ctx context.Context, name string, choice Choice, least uint64) error {
+	return g.confirmAccess(ctx, name, choice, func(s Snapshot) error {
+		if s.LeastVersion() != least {
+			return errAnotherLoss
+		} else if !s.IsClosed(name) {
+			return errUnchanged
+		}
+		return nil
+	})
+}
+
+var errAnotherLoss = errors.New("the cluster has accepted another loss meanwhile")
+
+// ConfirmForPromotion is for a secondary that takes over without its primary, and so may have missed withdrawals. It serves
+// no client under the account's own name until this has succeeded. IsPromoting must hold of its link at each step.
+func (g Registry) ConfirmForPromotion(ctx context.Context, name string, choice Choice, isPromoting func(Link) error) error {
+	s, err := g.load(ctx)
+	if err != nil || choice != Renew && !s.IsClosed(name) {
+		return err
+	}
+	return g.confirmAccess(ctx, name, choice, func(now Snapshot) error {
+		if now.LeastVersion() != s.LeastVersion() {
+			return errAnotherLoss
+		}
+		return isPromoting(now.LinkOf(name))
+	})
+}
+
+// confirmAccess does not begin, and stores nothing in the accounts' rows, unless isDue succeeds. That may fail with errUnchanged.
+func (g Registry) confirmAccess(ctx context.Context, name string, choice Choice, isDue func(Snapshot) error) error {
+	s, err := g.load(ctx)
+	if err = cmp.Or(err, isDue(s)); err == errUnchanged || choice == AsBefore {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if choice == Renew {
+		if err := g.renewAccess(ctx, name, isDue); err != nil {
+			return fmt.Errorf("renewing the access to %s: %w", name, err)
+		}
+	}
+	if err := g.settleIssuers(ctx, name, choice, isDue); err != nil {
+		return err
+	}
+	return g.edit(ctx, name, func(s Snapshot, r *record) error {
+		*r = s.confirm(*r)
+		return isDue(s)
+	})
+}
+
+// renewAccess writes to every range of the account, so none can go back afterwards without another loss.
+func (g Registry) renewAccess(ctx context.Context, name string, isDue func(Snapshot) error) error {
+	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
+		if err := catalog.New(service, g.Executor).DropAccess(ctx, name); err != nil {
+			return err
+		}
+	}
+	if err := (queue.Client{Executor: g.Executor}).DropAccess(ctx, name); err != nil {
+		return err
+	}
+	return g.edit(ctx, name, func(s Snapshot, r *record) error {
+		r.Assignments, r.CopySources, r.Events = nil, nil, r.Events.withoutURLs()
+		r.followAgain()
+		r.Confirmed++ // This opens nothing, but lets a secondary store the change.
+		return cmp.Or(isDue(s), g.replaceKey(s, r, 0, nil), g.replaceKey(s, r, 1, nil), g.renewDelegationSecret(r))
+	})
+}
+
+// settleIssuers comes before an account is opened. The issuers belong to the cluster, so they are kept
+// with the first account that keeps a grant, and dropped once no other closed account has any.
+func (g Registry) settleIssuers(ctx context.Context, opening string, choice Choice, isDue func(Snapshot) error) error {
+	return g.edit(ctx, issuersRecord, func(s Snapshot, r *record) error {
+		own, _ := s.find(opening)
+		isAwaited := func(other record) bool {
+			return other.Name != opening && len(other.Assignments) > 0 && s.IsClosed(other.Name)
+		}
+		switch {
+		case len(r.Issuers) == 0 || !s.IsClosed(issuersRecord):
+			return errUnchanged
+		case choice == Keep && len(own.Assignments) > 0:
+		case slices.ContainsFunc(s.records, isAwaited):
+			return errUnchanged
+		case choice == Renew:
+			r.Issuers = nil
+		}
+		*r = s.confirm(*r)
+		return isDue(s)
+	})
+}
+
+func (g Registry) load(ctx context.Context) (Snapshot, error) {
+	return Load(ctx, g.Executor, *cmp.Or(g.latest, new(Snapshot)))
+}
+
+// edit changes a record in any role of the site, and makes one if there is none. Change may fail with errUnchanged.
+func (g Registry) edit(ctx context.Context, name string, change func(Snapshot, *record) error) error {
+	_, err := g.change(ctx, name, func(s Snapshot) (record, error) {
+		r, err := g.recordOf(s, name)
+		if name == everyAccount || name == issuersRecord {
+			r, _ = s.find(name)
+			r.Name, r.Amends, err = name, true, nil
+		}
+		if err == nil {
+			err = change(s, &r)
+		}
+		return r, err
+	})
+	if err == errUnchanged {
+		return nil
+	}
+	return err
+}
