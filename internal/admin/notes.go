@@ -57,7 +57,7 @@ func notices(s *Status) []Cause {
 	}
 	return []Cause{{
 		Code: "account-full", Level: Healthy,
-		Text: sentence(s.FullAccounts, "Account %s holds more than it may, so its writes get 403.", "Accounts %s hold more than they may, so their writes get 403."),
+		Text: sentence(s.FullAccounts, "Account %s holds more than it may, so its writes are refused.", "Accounts %s hold more than they may, so their writes are refused."),
 		Next: "Have data deleted there, or run `strake account quota " + onlyOr(s.FullAccounts, "NAME") + " SIZE`.",
 	}}
 }

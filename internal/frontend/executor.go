@@ -17,6 +17,9 @@ var errOverQuota = errors.Join(
 	rest.Fail("InsufficientAccountPermissions", "The account holds more than it may. Delete data, or have its quota raised."),
 	rpc.Errorf(rpc.Full, "the account is over its limit"))
 
+// errOverShare is a full cluster's error. The share follows an estimate of the room, which an outage can bring down to nothing.
+var errOverShare = rpc.Errorf(rpc.Full, "the account holds more than its share of the cluster's room")
+
 // executor sends a front-end's commands to the router. It applies the rest.State of the client's request to each.
 type executor struct {
 	router     partition.Executor
@@ -58,8 +61,10 @@ func (e *executor) checkQuota(ctx context.Context, command *partition.Command, k
 	if err := e.auth.Refresh(ctx); err != nil {
 		return err
 	}
-	if e.auth.Full()[string(keys.Tenant(key))] {
+	if name := string(keys.Tenant(key)); e.auth.IsOverQuota(name) {
 		return errOverQuota
+	} else if e.auth.Full()[name] {
+		return errOverShare
 	}
 	return nil
 }

@@ -507,6 +507,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | fixed |
 | [lone-tail-stalls-failover](lone-tail-stalls-failover.md) | A range can stay closed for as long as its old owner's link loses large packets. | fixed |
 | [deputy-misjudges-room](deputy-misjudges-room.md) | While no coordinator leads, the largest account can take the last of the space. | fixed |
+| [outage-fills-account](outage-fills-account.md) | An outage gave a nearly empty account 403 for its writes. | fixed |
 | [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | fixed |
 | [hung-label-keeps-old-keys](hung-label-keeps-old-keys.md) | A node whose `data_dir` hung went on accepting the keys of removed nodes. | fixed |
 | [slow-downloads-fill-kernel](slow-downloads-fill-kernel.md) | Thousands of slow downloads used up the kernel's memory for TCP, and delayed small uploads. | fixed |

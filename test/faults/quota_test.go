@@ -23,6 +23,7 @@ type tenants struct {
 	*cluster.Cluster
 	t           *testing.T
 	hog, modest cluster.Clients
+	hogOnce     cluster.Clients // It does not retry.
 }
 
 const hoardBytes = 64 << 20
@@ -31,7 +32,8 @@ var allForbidden = [3]int{http.StatusForbidden, http.StatusForbidden, http.Statu
 
 func startTenants(t *testing.T) tenants {
 	c := startCluster(t, 4)
-	s := tenants{c, t, c.Connect(c.NewAccount("hog"), cluster.QuickRetries), c.Clients()}
+	hog := c.NewAccount("hog")
+	s := tenants{c, t, c.Connect(hog, cluster.QuickRetries), c.Clients(), c.Connect(hog, cluster.NoRetries)}
 	createParcels(t, s.hog)
 	createParcels(t, s.modest)
 	must.Get(s.hog.Blobs.UploadBuffer(t.Context(), "parcels", "hoard", noise(hoardBytes), nil))
@@ -42,7 +44,7 @@ func (s tenants) awaitHog(want [3]int, meanwhile func()) {
 	s.t.Helper()
 	s.Await(fmt.Sprint("the hog's writes to get ", want), func() error {
 		meanwhile()
-		return expect(writeToEach(s.t.Context(), s.hog), want)
+		return expect(writeToEach(s.t.Context(), s.hogOnce), want)
 	})
 	must.Succeed(s.t, expect(writeToEach(s.t.Context(), s.modest), allOK))
 }
@@ -92,11 +94,12 @@ func TestTheLastOfTheSpaceIsKeptFromTheHeaviestAccount(t *testing.T) {
 	s := startTenants(t)
 	// A node keeps some of its disk for its journal, and the manager a tenth of the rest.
 	const capacityBytes, journalBytes = hoardBytes / 32, 8 << 20
-	s.awaitHog(allForbidden, func() {
+	s.awaitHog([3]int{http.StatusServiceUnavailable, http.StatusServiceUnavailable, http.StatusServiceUnavailable}, func() {
 		for _, n := range s.Status().Streams.Nodes {
 			setFaults(t, s.Cluster, fault.State{FreeBytes: journalBytes + (10*capacityBytes+n.UsedBytes)/9}, n.Node.ID)
 		}
 	})
+	s.AwaitStatus("the hog's share to be why", func(status *admin.Status) bool { return slices.Equal(status.FullAccounts, []string{"hog"}) })
 	setFaults(t, s.Cluster, fault.State{}, s.IDs(admin.Extent)...)
 	s.awaitHog(allOK, func() {})
 }

@@ -49,7 +49,7 @@ func (s sink) traffic(totals traffic.Totals) {
 func (s sink) usage(u *usage.Usage) {
 	for _, l := range u.Accounts {
 		account := labels{"account": l.Account}
-		s.gauge("cluster_account_full", "Whether the account holds more than it may, so that its writes get 403.", oneIf(l.Full), account)
+		s.gauge("cluster_account_full", "Whether the account holds more than it may, so that its writes are refused.", oneIf(l.Full), account)
 		if l.QuotaBytes > 0 {
 			s.gauge("cluster_account_quota_bytes", "The account's quota, if it has been given one.", float64(l.QuotaBytes), account)
 		}

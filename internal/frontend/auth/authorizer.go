@@ -124,6 +124,12 @@ func (a *Authorizer) Accounts() []string { return a.directory.current.Load().nam
 // Full returns the accounts that hold more than they may, as last seen. The map is read-only.
 func (a *Authorizer) Full() map[string]bool { return a.directory.current.Load().full }
 
+// IsOverQuota reports whether an account is Full by a quota that an operator has set, as last seen.
+func (a *Authorizer) IsOverQuota(account string) bool {
+	ring := a.directory.current.Load().accounts[account]
+	return ring != nil && ring.overQuota
+}
+
 // HasSeen reports whether an account exists, as last seen.
 func (a *Authorizer) HasSeen(account string) bool {
 	return a.directory.current.Load().accounts[account] != nil

@@ -78,6 +78,7 @@ type keyring struct {
 	keys         []*key
 	version      credential.Version
 	loopbackOnly bool
+	overQuota    bool
 	settings     blob.Settings
 
 	refusesKeys      bool
@@ -194,7 +195,7 @@ func (v *view) checkOpen(account string) error {
 
 func (v *view) newKeyring(a account.Account, earlier map[account.KeyDigest]*keyUse) *keyring {
 	ring := &keyring{
-		loopbackOnly: a.LoopbackOnly, settings: blob.Settings{Protection: a.Protection, Watches: a.Events.Watches()}, refusesKeys: a.RefusesKeys,
+		loopbackOnly: a.LoopbackOnly, overQuota: a.Full && a.Quota > 0, settings: blob.Settings{Protection: a.Protection, Watches: a.Events.Watches()}, refusesKeys: a.RefusesKeys,
 		assignments: map[string]map[string][]access.Assignment{}, delegationSecret: a.DelegationSecret, copySources: a.CopySources, grantors: a.Grantors,
 		memberships: map[string][]account.Membership{},
 	}

@@ -144,6 +144,7 @@ func (g Registry) change(ctx context.Context, name string, decide func(Snapshot)
 			return Account{}, err
 		}
 		old, _ := s.find(name)
+		r.Full = r.Full && (old.Quota > 0 || r.Quota == 0) // A mark by the default share must not pass for one by a quota.
 		r.rememberKeysOf(old, s.Format())
 		r.AccessVersion, r.Confirmed = s.accessVersionOf(r, old), max(r.Confirmed, old.Confirmed)
 		err = s.store(ctx, g.Executor, g.Announce, r)
