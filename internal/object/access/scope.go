@@ -28,7 +28,7 @@ func AccountKeys(account string) keys.Interval {
 	return keys.Interval{Start: []byte(account), End: keys.Prefixed([]byte(account + "/")).End}
 }
 
-// EmptyRead is the Scope.EmptyRead of a scope whose versions the ranges check by themselves. It is new in format 7.
+// EmptyRead is the Scope.EmptyRead of a scope whose versions the ranges check by themselves.
 var EmptyRead = &partition.Command{
 	Op: 0x98, Name: "access.empty-read", Effect: partition.Reads,
 	Run: func(partition.Tx, partition.Request) ([]byte, error) { return nil, nil },

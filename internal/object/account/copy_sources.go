@@ -33,7 +33,7 @@ func ParseOrigin(text string) (string, error) {
 }
 
 // ChangeCopySources changes the outside origins that an account's copies may fetch from. Front-ends read
-// those afresh for each copy, so none that begins after the return goes by the old ones. It needs format 7.
+// those afresh for each copy, so none that begins after the return goes by the old ones.
 func (g Registry) ChangeCopySources(ctx context.Context, name string, add, remove []string) (Account, error) {
 	if err := g.Settle(ctx); err != nil {
 		return Account{}, err

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
@@ -24,7 +23,7 @@ const (
 	DefaultBatch = 100
 )
 
-// Events says who hears of the changes to an account's blobs. It needs format 7.
+// Events says who hears of the changes to an account's blobs.
 type Events struct {
 	Subscriptions []Subscription `cbor:"Subscriptions,omitempty"`
 	ChangeFeed    bool           `cbor:"ChangeFeed,omitempty"`
@@ -45,7 +44,7 @@ type Subscription struct {
 	Webhook string `cbor:"Webhook"`
 	Batch   int    `cbor:"Batch"` // The most events in one request to the webhook.
 
-	// Generation tells it from the subscriptions of its name that have been removed. It needs format 8.
+	// Generation tells it from the subscriptions of its name that have been removed.
 	Generation string `cbor:"Generation,omitempty"`
 }
 
@@ -116,14 +115,10 @@ func (g Registry) Subscribe(ctx context.Context, name, endpoint string, s Subscr
 	if s.Queue == "" {
 		s.Batch = cmp.Or(s.Batch, DefaultBatch)
 	}
-	known, err := Load(ctx, g.Executor, Snapshot{})
-	if err != nil {
-		return Account{}, err
-	}
 	return g.amendInForce(ctx, name, func(r *record, _ time.Time) error {
 		old, replaces := r.Events.Find(s.Name)
 		s.Generation = old.Generation
-		if !replaces && known.Format() >= format.V8 {
+		if !replaces {
 			s.Generation = rand.Text()[:generationBytes]
 		}
 		others := r.Events.others(s.Name)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/rpc"
@@ -75,9 +74,7 @@ func (s Snapshot) Shared(name string) Account {
 		}
 	}
 	a := r.shared()
-	if s.Format() >= format.V8 {
-		a.Grantors, a.Offsets = r.grantors(s.Issuers()), s.offsetsOf(r)
-	}
+	a.Grantors, a.Offsets = r.grantors(s.Issuers()), s.offsetsOf(r)
 	return a
 }
 

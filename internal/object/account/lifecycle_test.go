@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
@@ -21,12 +20,7 @@ import (
 
 // The leader stalls with its first deletes on their way, and the operator changes the account meanwhile.
 func TestAStalledLeaderDeletesNothingByWhatHasBeenChanged(t *testing.T) {
-	t.Run("format 7", func(t *testing.T) { testStalledLeader(t, format.V7, "blob.delete") })
-	t.Run("format 8", func(t *testing.T) { testStalledLeader(t, format.V8, "blob.delete-idle") })
-}
-
-func testStalledLeader(t *testing.T, version format.Version, deleteCommand string) {
-	const blobs = 30
+	const blobs, deleteCommand = 30, "blob.delete-idle"
 	rule, removal := blob.Rule{Container: "scans", BlobAge: time.Hour}, blob.Rule{Container: "scans"}
 	setRule := func(ctx context.Context, g Registry, rule blob.Rule) error {
 		_, err := g.SetRule(ctx, "acme", rule)
@@ -72,7 +66,7 @@ func testStalledLeader(t *testing.T, version format.Version, deleteCommand strin
 					}
 					return run()
 				}
-				go Lifecycle{Executor: store, Format: format.NewGate(version), Log: slog.New(slog.DiscardHandler)}.Run(ctx)
+				go Lifecycle{Executor: store, Log: slog.New(slog.DiscardHandler)}.Run(ctx)
 				<-stalled
 				func() { defer close(woken); tc.change(t, g) }()
 				time.Sleep(time.Minute)

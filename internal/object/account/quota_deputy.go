@@ -3,14 +3,13 @@ package account
 import (
 	"context"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
 
 // Deputy does a Warden's work while no coordinator leads, by what its node last heard of the ranges and the room.
-// Every partition server has one, and only that at the owner of the accounts' rows acts. It needs format 7.
+// Every partition server has one, and only that at the owner of the accounts' rows acts.
 //
 // An outdated map does no harm, since an owner weighs only the assignment that it is asked about.
 type Deputy struct {
@@ -19,7 +18,7 @@ type Deputy struct {
 	Routes            func() []partition.Route
 	FreeCapacityBytes func() int64 // Zero if that is not known.
 
-	// MeasureRoom, if set, asks the extent nodes themselves, whose disks may fill unevenly with no leader. It needs format 8.
+	// MeasureRoom, if set, asks the extent nodes themselves, whose disks may fill unevenly with no leader.
 	// Known is false unless three racks have answered, and complete unless all the nodes have.
 	MeasureRoom func(context.Context) (bytes int64, known, complete bool)
 
@@ -32,7 +31,7 @@ type Deputy struct {
 // Run acts every few seconds, until ctx ends.
 func (d *Deputy) Run(ctx context.Context) {
 	for wait.Sleep(ctx, wait.UntilTick(reviewInterval)) == nil {
-		if !d.Endpoint.Format().Finalized() || !d.Has(rowKey(versionRow)) {
+		if !d.Has(rowKey(versionRow)) {
 			d.known, d.base, d.partial = Snapshot{}, nil, nil
 		} else if err := d.standIn(ctx); err != nil {
 			d.Log.Debug("the accounts' sizes could not be reviewed", "error", err)
@@ -58,7 +57,7 @@ func (d *Deputy) standIn(ctx context.Context) error {
 	}
 	found := d.weighAgainstLimits(ctx, s, ranges, d.FreeCapacityBytes())
 	room := d.roomLeft(found)
-	if d.MeasureRoom != nil && s.shared() && s.Format() >= format.V8 {
+	if d.MeasureRoom != nil && s.shared() {
 		if measured, known := d.measure(ctx); known && (room == 0 || measured < room) {
 			room = max(1, measured)
 		}

@@ -24,7 +24,7 @@ type RowRule struct {
 	Offset time.Duration `cbor:"Offset"`
 }
 
-// SetRowRule replaces a table's rule or, for an age of zero, removes it. The old rule deletes nothing after the return. It needs format 7.
+// SetRowRule replaces a table's rule or, for an age of zero, removes it. The old rule deletes nothing after the return.
 func (g Registry) SetRowRule(ctx context.Context, name, tableName string, age time.Duration) (Account, error) {
 	if err := g.Settle(ctx); err != nil {
 		return Account{}, err

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -62,9 +61,6 @@ func askRoughly(ctx context.Context, owner rpc.Caller, r partition.Range) (parti
 
 // askForQuota has the ranges of some accounts renew their counts.
 func (s Scales) askForQuota(afresh []record) question {
-	if !s.Endpoint.Format().AtLeast(format.V8) {
-		return askRoughly
-	}
 	return func(ctx context.Context, owner rpc.Caller, r partition.Range) (partition.Weighing, error) {
 		holds := func(a record) bool { return keys.Prefixed([]byte(a.Name + "/")).Overlaps(r.Bounds) }
 		return partition.WeighForQuota.Call(ctx, owner, partition.QuotaRequest{Assignment: r.Assignment(), Afresh: slices.ContainsFunc(afresh, holds)})

@@ -300,7 +300,7 @@ var take = EntryCommand(0x94, "catalog.take", partition.Deletes, func(_ partitio
 })
 
 // Amend has an import edit an entry's Claim, Access and Properties, and puts that in force. It calls edit again
-// if the entry has changed meanwhile. It needs format 8.
+// if the entry has changed meanwhile.
 func (c *Catalog) Amend(ctx context.Context, account, name string, edit func(*Entry) error) (Entry, error) {
 	for range maxAttempts {
 		e, err := c.Get(ctx, account, name)

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -219,7 +218,7 @@ func runList(tx partition.Tx, request partition.Request) ([]byte, error) {
 			reply = wire.AppendBytes(reply, live)
 		}
 	}
-	cursor := scanEntries(tx, keys.Prefixed(sibling(request.Key, entryRows+prefix)), request.Key, withRetained && tx.Format().AtLeast(format.V8))
+	cursor := scanEntries(tx, keys.Prefixed(sibling(request.Key, entryRows+prefix)), request.Key, withRetained)
 	for scanned := 0; cursor.Next(); scanned += len(cursor.Row().Value) {
 		_, row := keys.Split(cursor.Key())
 		shown := withRetained || !bytes.Contains(row, []byte(retainedMark))

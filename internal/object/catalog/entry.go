@@ -57,8 +57,8 @@ type Entry struct {
 	Access     access.Rules `cbor:"Access"`
 	Properties []byte       `cbor:"Properties"` // The service's own.
 	Lapses     time.Time    `cbor:"Lapses"`     // If not zero, the run time at which time alone changes what Properties mean.
-	Policy     []byte       `cbor:"Policy"`     // The service's own, for every command on the name's rows to carry. It needs format 7.
-	Claim      *Claim       `cbor:"Claim"`      // Set while an import fills it. It needs format 8.
+	Policy     []byte       `cbor:"Policy"`     // The service's own, for every command on the name's rows to carry.
+	Claim      *Claim       `cbor:"Claim"`      // Set while an import fills it.
 
 	// Deleting, once set by an EntryCommand, deletes the name and all that it holds.
 	// If the command sets Keep too, they can be restored for that long. Once the entry

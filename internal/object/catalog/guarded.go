@@ -11,7 +11,7 @@ import (
 )
 
 // A row that is protected may reach a second site before the change to its name's entry that says so. That
-// site then keeps a note of its own, which no replica of the entry replaces. It needs format 8.
+// site then keeps a note of its own, which no replica of the entry replaces.
 
 var noteGuarded = &partition.Command{Op: 0xd3, Name: "catalog.note-guarded", Effect: partition.Deletes, Replication: partition.Local, Run: runNoteGuarded}
 

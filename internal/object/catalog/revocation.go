@@ -87,9 +87,6 @@ func ResumeRevocations(ctx context.Context, executor partition.Executor, home []
 func finishRevocations(ctx context.Context, executor partition.Executor, rows keys.Interval) error {
 	ctx = partition.WithCaller(ctx, nil)
 	listed, err := executor.Execute(ctx, listRevocations, partition.Request{Key: rows.Start, Args: rows.End})
-	if ownerPredatesRevocations(err) {
-		return nil
-	}
 	for r := wire.NewReader(listed); r.Len() > 0; {
 		err = errors.Join(err, finishRevocation(ctx, executor, keys.Boundary(rows.Start), r.Bytes()))
 	}

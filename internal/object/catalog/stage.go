@@ -60,7 +60,7 @@ func (c *Catalog) IsPublished(ctx context.Context, s Staging) (bool, error) {
 }
 
 // Filling returns an executor whose commands are applied only while no client can use the staged generation's keys. Whatever
-// discards them, or brings them from another site, first raises the minimum version. It is for one goroutine, and needs format 7.
+// discards them, or brings them from another site, first raises the minimum version. It is for one goroutine.
 func (c *Catalog) Filling(s Staging) partition.Executor { return &filling{catalog: c, staging: s} }
 
 type filling struct {
