@@ -25,7 +25,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A suspended owner served stale reads. | Fixed: [suspended-owner](suspended-owner.md) |
 | An abandoned write came back if it was pipelined. | Fixed: [pipelined-write](pipelined-write.md) |
 | So did one behind the recommended proxy. | Fixed by recommending a balancer that forwards packets: [proxied-write](proxied-write.md) |
-| So may one behind any proxy that ends TCP. | Limit, which [no server can remove](proxied-write.md#why-no-server-can-fix-it): [the assumptions](../../docs/guarantees.md#assumptions) |
+| So may one behind any proxy that ends TCP. | Limit, which [no server can remove](proxied-write.md#why-no-server-can-fix-it): [the guarantees](../../docs/guarantees.md) |
 | So may one whose client gives up without closing, and for 10 s one whose hang-up is held up. | Limit: [promises](../../docs/guarantees.md#the-life-of-a-write) |
 | A prune damaged a backup that was kept; `--keep` kept a damaged one and removed the last sound one. | Fixed: [prune](prune.md) |
 | A backup has no common instant across keys. | Limit: [backups](../../docs/operations/backups.md#what-a-backup-holds) |

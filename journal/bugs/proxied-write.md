@@ -54,7 +54,7 @@ These were settled by argument, and none was built.
 
 ## Left
 
-Behind a proxy that ends TCP, the write can still come back. That is [an assumption of the promises](../../docs/guarantees.md#assumptions), and no longer a known issue.
+Behind a proxy that ends TCP, the write can still come back. That is [a stated limit](../../docs/guarantees.md), and no longer a known issue.
 `TestAProxyThatEndsTCPIsItselfTheClient` plays the proxy, passes on a write whose client closed over a second before, and requires that it is admitted.
 
 ## Attempts to break it
