@@ -20,6 +20,9 @@ So closing takes no write, and nothing that a crash could skip. Ranges already r
 A rebuild puts the record into the state that it installs. Otherwise an interrupted rebuild that had lost nothing would have closed the cluster, and a second run is refused once there is a leader.
 The other commands record it just after the loss. If they die in between, the verdict names `strake account reopen`.
 
+It was a wrong guess that a range which is served can also be written. After a rebuild with one rack of three down, 0.8.0 answered a read with 200, and the first build with 503 until the rack was back, in one run of each: the accounts' range was read-only.
+So a front-end that finds closed rows now asks the leader for the decision, and admits at once whatever that keeps. The write follows when it can.
+
 A promotion needs no closed state. The site already serves nobody under the account's name until its last step, so the renewal simply comes before that.
 
 ## The upgrade

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/wait"
 )
@@ -34,8 +35,8 @@ func (c *Client) AwaitReopened(ctx context.Context, d account.Decision, timeout 
 				return len(s.Closed(accounts.Configured)) == 0
 			}
 		}
-		if wait.Sleep(ctx, retryPause) != nil {
-			return false
+		if wait.Sleep(ctx, retryPause) != nil { // Access that is kept needs no write, once the leader knows of it.
+			return known.Format() >= format.V9 && len(known.Given(d).Closed(accounts.Configured)) == 0
 		}
 	}
 }

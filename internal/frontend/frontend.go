@@ -45,7 +45,8 @@ type Config struct {
 	Accounts []account.Account // Those from the node's configuration.
 	TLS      *tls.Config       // Nil for plain HTTP.
 
-	CheckAccounts func(context.Context, account.Snapshot) error // As in auth.Config.
+	CheckAccounts func(context.Context, account.Snapshot) error   // As in auth.Config.
+	AskDecision   func(context.Context) (account.Decision, error) // Likewise.
 
 	Admission *admission.Controller
 
@@ -94,7 +95,7 @@ func New(config Config) *Frontend {
 		rest.Table: catalog.New(catalog.Tables, executor),
 	}
 	f.auth = auth.New(auth.Config{
-		Executor: executor, Accounts: config.Accounts, CheckAccounts: config.CheckAccounts, Rules: newRulesReader(executor).read,
+		Executor: executor, Accounts: config.Accounts, CheckAccounts: config.CheckAccounts, AskDecision: config.AskDecision, Rules: newRulesReader(executor).read,
 		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: auth.Format6{Announce: config.Announce},
 	})
 	executor.auth = f.auth

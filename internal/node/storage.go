@@ -20,6 +20,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
+	"strake/internal/rpc"
 	"strake/internal/stream/client"
 	streammanager "strake/internal/stream/manager"
 )
@@ -138,6 +139,9 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 	}
 	configured, checkConfigured := p.addConfiguredAccounts(routes, config.Accounts)
 	config.CheckAccounts = checkConfigured
+	config.AskDecision = func(ctx context.Context) (account.Decision, error) {
+		return account.AskDecision.Call(ctx, p.leader, rpc.None{})
+	}
 	p.adoptAccess(routes)
 	clients := p.config.Network.ForClients()
 	blob, blobErr := p.listen(clients, clients.BlobPort)

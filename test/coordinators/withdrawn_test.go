@@ -86,3 +86,18 @@ func TestAnInterruptedRecoveryLeavesTheAccountsClosed(t *testing.T) {
 	checkRenewed(t, c, readAnonymously, refused)
 	c.AwaitStatus("the verdict to clear", func(s *admin.Status) bool { return !causedBy("accounts-closed")(s) })
 }
+
+// The accounts' rows cannot be written, so they cannot say that the rebuild has lost nothing.
+func TestARebuildWithTwoRacksServesReads(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 3})
+	must.Get(c.Clients().Blobs.CreateContainer(t.Context(), "ledger", nil))
+	c.AwaitStatus("a whole mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 3 })
+	coordinators, frontends := c.IDs(admin.Coordinator), c.IDs(admin.Frontend)
+	c.Kill(frontends[2])
+	c.Wipe(coordinators...)
+	c.StartNodes(coordinators...)
+	c.JSON(nil, "coordinator", "rebuild")
+	ledger := c.ClientsVia(frontends[0], cluster.NoRetries).Blobs.ServiceClient().NewContainerClient("ledger")
+	c.Await("a read", func() error { _, err := ledger.GetProperties(t.Context(), nil); return err })
+}

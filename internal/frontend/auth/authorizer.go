@@ -61,6 +61,9 @@ type Config struct {
 	// CheckAccounts, if set, must succeed before anybody is admitted by a snapshot.
 	CheckAccounts func(context.Context, account.Snapshot) error
 
+	// AskDecision, if set, returns what an operator has chosen for the accounts that a loss has closed.
+	AskDecision func(context.Context) (account.Decision, error)
+
 	// Rules looks up a resource's rules. One that does not exist has none. An anonymous look-up is not charged to the account.
 	Rules func(ctx context.Context, of Resource, anonymous bool) (Rules, error)
 

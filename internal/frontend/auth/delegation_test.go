@@ -28,7 +28,7 @@ func TestADelegationKeyIsTheSameAtBothSitesUntilItsIssuerIsRemoved(t *testing.T)
 	must.Succeed(t, secondary.Trust(ctx, issuer))
 	keyAt := func(g account.Registry) []byte {
 		v := view{snapshot: must.Get(account.Load(ctx, g.Executor, account.Snapshot{}))}
-		v.reindex(nil)
+		v.reindex(nil, account.Decision{})
 		return delegationKey{object: "ada"}.value(v.accounts["acme"], v.snapshot.Issuers()[0])
 	}
 

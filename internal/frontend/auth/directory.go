@@ -41,10 +41,11 @@ type directory struct {
 	format6    Format6
 	check      func(context.Context, account.Snapshot) error
 
-	current atomic.Pointer[view]
-	asks    atomic.Uint64 // How many views have been asked for.
-	wanted  chan struct{} // Somebody is waiting for a newer view.
-	contact contact
+	current   atomic.Pointer[view]
+	asks      atomic.Uint64 // How many views have been asked for.
+	wanted    chan struct{} // Somebody is waiting for a newer view.
+	contact   contact
+	decisions decisions
 }
 
 // view is the accounts as they were at some time after asked.
@@ -72,6 +73,8 @@ type index struct {
 	links    map[string]*account.Link
 	uses     map[account.KeyDigest]*keyUse
 	trust    *trust
+
+	isUnconfirmed bool // The rows alone leave some account closed.
 }
 
 type keyring struct {
@@ -92,7 +95,7 @@ type keyring struct {
 func newDirectory(config Config) *directory {
 	d := &directory{
 		executor: config.Executor, configured: config.Accounts, format: config.Format, clock: config.Clock, log: config.Log,
-		format6: config.Format6, check: config.CheckAccounts, wanted: make(chan struct{}, 1),
+		format6: config.Format6, check: config.CheckAccounts, wanted: make(chan struct{}, 1), decisions: decisions{ask: config.AskDecision},
 	}
 	d.current.Store(&view{replaced: make(chan struct{})})
 	return d
@@ -152,7 +155,10 @@ func (d *directory) load(ctx context.Context) error {
 				return err
 			}
 		}
-		fresh.reindex(d.configured)
+		fresh.reindex(d.configured, d.decisions.latest)
+	}
+	if fresh.isUnconfirmed && d.decisions.hear(ctx) {
+		fresh.reindex(d.configured, d.decisions.latest)
 	}
 	d.contact.note()
 	d.current.Store(fresh)
@@ -160,14 +166,14 @@ func (d *directory) load(ctx context.Context) error {
 	return nil
 }
 
-func (v *view) reindex(configured []account.Account) {
-	old := v.index
+func (v *view) reindex(configured []account.Account, decided account.Decision) {
+	old, given := v.index, v.snapshot.Given(decided)
 	v.index = index{accounts: map[string]*keyring{}, full: map[string]bool{}, links: map[string]*account.Link{}, uses: map[account.KeyDigest]*keyUse{}, trust: old.trust}
-	if issuers := v.snapshot.TrustedIssuers(); old.trust == nil || !slices.Equal(issuers, old.trust.verifier.Issuers()) {
+	if issuers := given.TrustedIssuers(); old.trust == nil || !slices.Equal(issuers, old.trust.verifier.Issuers()) {
 		v.trust = newTrust(issuers)
 	}
-	v.closed = map[string]bool{}
-	for _, name := range v.snapshot.Closed(configured) {
+	v.closed, v.isUnconfirmed = map[string]bool{}, len(v.snapshot.Closed(configured)) > 0
+	for _, name := range given.Closed(configured) {
 		v.closed[name] = true
 	}
 	for _, a := range v.snapshot.Accounts(configured) {
@@ -182,15 +188,6 @@ func (v *view) reindex(configured []account.Account) {
 			v.full[a.Name] = true
 		}
 	}
-}
-
-var errClosed = rest.Fail("ServerBusy", "The account is closed after a loss of data, until an operator has kept or renewed its access. See strake account reopen.")
-
-func (v *view) checkOpen(account string) error {
-	if v.closed[account] {
-		return errClosed
-	}
-	return nil
 }
 
 func (v *view) newKeyring(a account.Account, earlier map[account.KeyDigest]*keyUse) *keyring {

@@ -137,6 +137,7 @@ type Snapshot struct {
 	uncertainty time.Duration
 	format      format.Version // Zero if the rows' owner predates format 8.
 	records     []record
+	decided     Decision // See Given.
 }
 
 // Format is the cluster's as far as the rows' owner knew, for a caller that knows it to be at least 7.

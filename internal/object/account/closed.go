@@ -28,17 +28,30 @@ func (s Snapshot) IsClosed(name string) bool {
 		return false
 	}
 	r, _ := s.find(name)
-	return r.Confirmed < s.LeastVersion() && s.confirmedForAll() < s.LeastVersion()
+	return !s.accepts(max(r.Confirmed, s.confirmedForAll()))
+}
+
+// accepts reports whether a confirmation still holds.
+func (s Snapshot) accepts(confirmed uint64) bool {
+	d := s.decided
+	return confirmed >= s.LeastVersion() || d.LeastVersion == s.LeastVersion() && (d.Choice == Keep || confirmed >= d.Since)
+}
+
+// Given returns the snapshot with those accounts open whose access the decision keeps. The rows may be unable to say so
+// for a long time, since a cluster with two racks serves reads and takes no write.
+func (s Snapshot) Given(d Decision) Snapshot {
+	s.decided = d
+	return s
 }
 
 // Closed returns the names of the closed ones among the Accounts, in order.
 func (s Snapshot) Closed(configured []Account) (names []string) {
-	if s.confirmedForAll() >= s.LeastVersion() {
+	if s.accepts(s.confirmedForAll()) {
 		return nil
 	}
 	open := map[string]bool{}
 	for _, r := range s.records {
-		open[r.Name] = r.Confirmed >= s.LeastVersion()
+		open[r.Name] = s.accepts(r.Confirmed)
 	}
 	for _, a := range s.Accounts(configured) {
 		if !open[a.Name] {

@@ -28,6 +28,9 @@ const (
 // Decide records the choice for the latest loss, in place of an earlier one. With AsBefore it records nothing. It can be repeated.
 var Decide = rpc.Procedure[Choice, Decision]{ID: 0x0622, Name: "accounts.decide"}
 
+// AskDecision answers with the latest decision, from memory.
+var AskDecision = rpc.Procedure[rpc.None, Decision]{ID: 0x0623, Name: "accounts.decision"}
+
 // Decision is an operator's for the accounts that are closed at one least version. The next loss voids it.
 type Decision struct {
 	LeastVersion uint64 `cbor:"LeastVersion"`
@@ -137,10 +140,11 @@ type ReopenService struct {
 	leaderState coordinator.LeaderState[Reopener]
 }
 
-// NewReopenService registers the procedure.
+// NewReopenService registers the procedures.
 func NewReopenService(endpoint *rpc.Endpoint) *ReopenService {
 	s := new(ReopenService)
 	coordinator.Serve(endpoint, &s.leaderState, Decide, (*Reopener).decide)
+	coordinator.Serve(endpoint, &s.leaderState, AskDecision, (*Reopener).tell)
 	return s
 }
 
@@ -159,6 +163,12 @@ func (s *ReopenService) Lead(term coordinator.Term, stored Decision, endLoss fun
 	r := &Reopener{term: term, endLoss: endLoss, decision: stored, interrupt: func() {}}
 	s.leaderState.Occupy(term, r)
 	return r
+}
+
+func (r *Reopener) tell(context.Context, rpc.None) (Decision, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.decision, nil
 }
 
 func (r *Reopener) decide(ctx context.Context, choice Choice) (Decision, error) {
@@ -212,7 +222,7 @@ func review(ctx context.Context, known *Snapshot, g Registry, d Decision, config
 			if s.Format() < format.V9 && s.IsClosed(everyAccount) && g.Configured == nil { // Those need not have rows.
 				g.Configured = configured(ctx)
 			}
-			publish(s.Closed(g.Configured))
+			publish(s.Given(d).Closed(g.Configured))
 		}
 		return err
 	}

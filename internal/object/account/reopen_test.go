@@ -142,6 +142,9 @@ func TestAChoiceIsCarriedOutOnceAndForOneLoss(t *testing.T) {
 	keep := c.lose(Keep)
 	renew := c.lose(Renew)
 	must.Succeed(t, c.CarryOut(ctx, keep))
+	if s := c.snapshot(); !s.Given(keep).IsClosed("acme") || !s.Given(renew).IsClosed("acme") {
+		t.Error("an old decision has opened the account, or one that has yet to be carried out")
+	}
 	c.expectClosed("acme", own)
 
 	must.Succeed(t, c.CarryOut(ctx, renew))
@@ -228,6 +231,9 @@ func TestARebuildThatLosesNothingChangesNoAccess(t *testing.T) {
 			for range 2 { // The first leader has no time to do anything.
 				before := c.rows.LeastVersion.Load()
 				d = d.AfterRebuild(before, c.rows.LeastVersion.Add(loss), AsBefore)
+			}
+			if got := c.snapshot().Given(d).Closed(c.Configured); d.Choice != Renew && !slices.Equal(got, tc.closed) || tc.kinds == 0 && len(got) != 2 {
+				t.Errorf("before any write, the decision leaves %q closed", got)
 			}
 			must.Succeed(t, c.CarryOut(t.Context(), d))
 			c.expectClosed(tc.closed...)
