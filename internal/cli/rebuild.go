@@ -104,7 +104,8 @@ func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found 
 	} else if err := keepLinks(ctx, client, found, d.LeastVersion); err != nil {
 		r.LinksNotKept = err.Error()
 	}
-	if r.Access = awaitReopened(ctx, client, d, reopenWait); sure && r.Access == accessRenewed { // That was after an earlier loss.
+	r.Access = awaitReopened(ctx, client, d, reopenWait)
+	if sure && r.Access == accessRenewed { // That was after an earlier loss.
 		r.Access = accessKept
 	}
 	return nil

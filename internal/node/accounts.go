@@ -33,7 +33,7 @@ func (p *process) earlierKeys() account.EarlierKeys {
 	var left struct {
 		Accounts account.EarlierKeys `json:"accounts"`
 	}
-	if !p.readAccessFile(&left) {
+	if !p.config.readAccessFile(&left) {
 		return nil
 	}
 	return left.Accounts

@@ -74,7 +74,7 @@ func (p *process) addCoordinator() error {
 			go p.remindOfMembership(term.Context())
 			reopener := reopening.Lead(term, decision, func() uint64 {
 				streamManager.EndLoss()
-				return rangeManager.LeastVersion()
+				return ranges.LeastVersion()
 			})
 			go p.watchAccounts(term, migration, reopener, recording)
 			return nil

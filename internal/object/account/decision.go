@@ -102,9 +102,9 @@ func (g Registry) CarryOut(ctx context.Context, d Decision) error {
 		case d.wasOpen(r):
 			err = errors.Join(err, confirmIf(name, func(_ Snapshot, r record) bool { return d.wasOpen(r) }))
 		case name == issuersRecord:
-			err = errors.Join(err, g.settleIssuers(ctx, "", d.Choice, isDue))
+			err = errors.Join(err, opener{g}.settleIssuers(ctx, "", d.Choice, isDue))
 		default:
-			err = errors.Join(err, g.reopen(ctx, name, d.Choice, d.LeastVersion))
+			err = errors.Join(err, opener{g}.reopen(ctx, name, d.Choice, d.LeastVersion))
 		}
 	}
 	return err

@@ -34,11 +34,14 @@ func (g Registry) Reopen(ctx context.Context, name string, choice Choice) error 
 	if err != nil {
 		return err
 	}
-	return g.reopen(ctx, name, choice, s.LeastVersion())
+	return opener{g}.reopen(ctx, name, choice, s.LeastVersion())
 }
 
+// opener has the steps that carry out a choice for one account.
+type opener struct{ Registry }
+
 // reopen is for a choice that was made at one least version.
-func (g Registry) reopen(ctx context.Context, name string, choice Choice, least uint64) error {
+func (g opener) reopen(ctx context.Context, name string, choice Choice, least uint64) error {
 	return g.confirmAccess(ctx, name, choice, func(s Snapshot) error {
 		if s.LeastVersion() != least {
 			return errAnotherLoss
@@ -58,7 +61,7 @@ func (g Registry) ConfirmForPromotion(ctx context.Context, name string, choice C
 	if err != nil || choice != Renew && !s.IsClosed(name) {
 		return err
 	}
-	return g.confirmAccess(ctx, name, choice, func(now Snapshot) error {
+	return opener{g}.confirmAccess(ctx, name, choice, func(now Snapshot) error {
 		if now.LeastVersion() != s.LeastVersion() {
 			return errAnotherLoss
 		}
@@ -67,7 +70,7 @@ func (g Registry) ConfirmForPromotion(ctx context.Context, name string, choice C
 }
 
 // confirmAccess does not begin, and stores nothing in the accounts' rows, unless isDue succeeds. That may fail with errUnchanged.
-func (g Registry) confirmAccess(ctx context.Context, name string, choice Choice, isDue func(Snapshot) error) error {
+func (g opener) confirmAccess(ctx context.Context, name string, choice Choice, isDue func(Snapshot) error) error {
 	s, err := g.load(ctx)
 	if err = cmp.Or(err, isDue(s)); err == errUnchanged || choice == AsBefore {
 		return nil
@@ -89,7 +92,7 @@ func (g Registry) confirmAccess(ctx context.Context, name string, choice Choice,
 }
 
 // renewAccess writes to every range of the account, so none can go back afterwards without another loss.
-func (g Registry) renewAccess(ctx context.Context, name string, isDue func(Snapshot) error) error {
+func (g opener) renewAccess(ctx context.Context, name string, isDue func(Snapshot) error) error {
 	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
 		if err := catalog.New(service, g.Executor).DropAccess(ctx, name); err != nil {
 			return err
@@ -108,7 +111,7 @@ func (g Registry) renewAccess(ctx context.Context, name string, isDue func(Snaps
 
 // settleIssuers comes before an account is opened. The issuers belong to the cluster, so they are kept
 // with the first account that keeps a grant, and dropped once no other closed account has any.
-func (g Registry) settleIssuers(ctx context.Context, opening string, choice Choice, isDue func(Snapshot) error) error {
+func (g opener) settleIssuers(ctx context.Context, opening string, choice Choice, isDue func(Snapshot) error) error {
 	return g.edit(ctx, issuersRecord, func(s Snapshot, r *record) error {
 		own, _ := s.find(opening)
 		isAwaited := func(other record) bool {

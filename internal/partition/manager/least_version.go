@@ -19,9 +19,11 @@ func (s *Service) RaiseLeastVersion(ctx context.Context) error {
 	return errNotLeading
 }
 
-// LeastVersion is partition.Tx.LeastVersion, as every range that this leader opens or orders has it.
-func (m *Manager) LeastVersion() (least uint64) {
-	m.locked(func() { least = max(m.least, m.term.Epoch().RecoveryBase()) })
+// LeastVersion is partition.Tx.LeastVersion, as every range that this leader opens or orders has it. It is 0 once the term has ended.
+func (s *Service) LeastVersion() (least uint64) {
+	if m := s.leaderState.Holder(); m != nil {
+		m.locked(func() { least = max(m.least, m.term.Epoch().RecoveryBase()) })
+	}
 	return least
 }
 
