@@ -122,7 +122,11 @@ func (c Cluster) capture(ctx context.Context, s *survey, m *manifest) (crossed [
 	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, m) }); err != nil {
 		return nil, err
 	}
-	crossed, err = c.settleRenames(ctx, s, before, &earlier, m)
+	var accounts []string
+	for _, a := range m.Accounts {
+		accounts = append(accounts, a.Account.Name)
+	}
+	crossed, err = c.crossedAmong(ctx, s, accounts, before, &earlier, m)
 	m.keepNamesOf(&earlier)
 	return crossed, err
 }
@@ -155,7 +159,7 @@ func (c Cluster) readNames(ctx context.Context, m *manifest) error {
 	if err != nil {
 		return err
 	}
-	m.Accounts, m.Ended, m.Offset = nil, accounts.AsOf().UnixNano(), c.calendarOffset(accounts)
+	m.Accounts, m.Ended, m.Offset = nil, accounts.AsOf().UnixNano(), calendarOffset(accounts)
 	known := accounts.Accounts(account.Union(c.Accounts.Configured, account.AskConfigured(ctx, c.Frontends)))
 	strays, err := c.Accounts.Strays(ctx, known)
 	for _, a := range slices.Concat(known, strays) {

@@ -59,9 +59,6 @@ func (d *Deputy) Run(ctx context.Context) {
 
 // seeTo lifts a halt in one range, unless another is at work on it. If the snapshots cannot be taken, renames go on without them.
 func (d *Deputy) seeTo(ctx context.Context, halted partition.Halt) {
-	if !d.cluster.canHalt() { // This node is about to hear of it.
-		return
-	}
 	h := d.cluster.halting(halted.Tenant)
 	err := h.finish(ctx, halted.Number)
 	if errors.Is(err, errClaimed) || ctx.Err() != nil {

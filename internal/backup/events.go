@@ -12,7 +12,7 @@ import (
 // of its own. One that moved between two of those could be in neither, or be there without its change. So all servers pause their
 // deliveries for the snapshots. Ranges note each delivery in their Moves, and if those change all is taken again.
 
-// captureWithEvents is capture, with no event moving meanwhile. Before format 8 it notes in m what it could not keep from crossing the snapshots.
+// captureWithEvents is capture, with no event moving meanwhile. It halts the accounts whose events or renames crossed the snapshots, and takes those again.
 func (c Cluster) captureWithEvents(ctx context.Context, present account.Snapshot, m *manifest) (*survey, error) {
 	watched := slices.ContainsFunc(present.Accounts(c.Accounts.Configured), hasEvents)
 	for retakes := 0; ; retakes++ {
@@ -26,23 +26,14 @@ func (c Cluster) captureWithEvents(ctx context.Context, present account.Snapshot
 			return nil, err
 		}
 		moved := slices.DeleteFunc(slices.Clone(m.Accounts), func(a accountState) bool { return still || !hasEvents(a.Account) })
-		if len(moved) > 0 && retakes < maxRetakes && (retakes == 0 || !c.canHalt()) { // One more attempt costs less than a halt of each account.
+		if len(moved) > 0 && retakes == 0 { // One more attempt costs less than a halt of each account.
 			watched = true
 			continue
 		}
-		if c.canHalt() {
-			for _, a := range moved {
-				crossed = append(crossed, a.Account.Name)
-			}
-			return s, c.retakeHalted(ctx, s, crossed, m)
-		}
 		for _, a := range moved {
-			m.addFlaw(a.Account.Name, eventsCrossed)
+			crossed = append(crossed, a.Account.Name)
 		}
-		for _, name := range crossed {
-			m.addFlaw(name, renamesCrossed)
-		}
-		return s, nil
+		return s, c.retakeHalted(ctx, s, crossed, m)
 	}
 }
 
@@ -53,7 +44,7 @@ func (s *survey) holdingEvents(ctx context.Context, wanted bool, take func() err
 	if !wanted {
 		return false, take()
 	}
-	defer s.keepPaused(ctx, []string{partition.Deliveries}, true, drainTime)()
+	defer s.keepPaused(ctx, []string{partition.Deliveries})()
 	before, err := s.readMoves(ctx, everything())
 	if err == nil {
 		err = take()

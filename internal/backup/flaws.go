@@ -8,7 +8,7 @@ import (
 	"strake/internal/object/catalog"
 )
 
-// flaw is a reason for which a backup may not have all of an account. The numbers are stored.
+// flaw is a reason for which a backup may not have all of an account. The numbers are stored. Only backups from before format 8 have the first two.
 type flaw uint8
 
 const (

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/internal/object/halt"
@@ -61,8 +60,6 @@ type halting struct {
 	Cluster
 	halt.Halts
 }
-
-func (c Cluster) canHalt() bool { return c.Endpoint.Format().AtLeast(format.V8) }
 
 func (c Cluster) halting(account string) halting {
 	return halting{c, halt.Halts{Executor: c.Accounts.Executor, Account: account}}

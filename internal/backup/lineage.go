@@ -49,13 +49,10 @@ func (c Cluster) lineageIn(ctx context.Context, a *Archive, begun ID) (l lineage
 	return l, err
 }
 
-// run returns zero until format 7, if the coordinators have yet to agree on one or cannot say.
+// run waits until the coordinators have agreed on one.
 func (c Cluster) run(ctx context.Context) (run coordinator.RunID, err error) {
 	err = persist(ctx, func(ctx context.Context) (err error) {
 		run, err = coordinator.AskRun.Call(ctx, c.Leader, rpc.None{})
-		if !c.Endpoint.Format().Finalized() {
-			return nil
-		}
 		if err == nil && run == 0 {
 			return rpc.Errorf(rpc.Unavailable, "the coordinators have only just started")
 		}

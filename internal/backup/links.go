@@ -100,7 +100,7 @@ func (r *restore) checkNotWiped(ctx context.Context, name string, link account.L
 	return fmt.Errorf("%s has been linked to another site since this restore began, and what it had loaded may have been wiped: give it up by removing %s", name, r.StateFile)
 }
 
-// hasStagedName is the only evidence against a wipe that a cluster has before format 8.
+// hasStagedName is the only evidence against a wipe for a restore that began before format 8.
 func (r *restore) hasStagedName(ctx context.Context, account string) (bool, error) {
 	for i, staging := range r.stagings() {
 		if staging.Account != account {

@@ -213,7 +213,7 @@ type loader struct {
 
 // executorFor keeps a load that has stalled out of a table or a container that a link has put in the place of its own.
 func (l *loader) executorFor(m mapping) partition.Executor {
-	if m.Staging == (catalog.Staging{}) || !l.format.Finalized() {
+	if m.Staging == (catalog.Staging{}) {
 		return l.Executor
 	}
 	service := catalog.Tables

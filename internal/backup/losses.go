@@ -10,11 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/object/site"
 	"strake/internal/partition"
-	"strake/internal/rpc"
 )
 
 // A forced recovery, a forced seal or the reopening of a range may forget rows that a restore has loaded.
@@ -25,9 +23,6 @@ func (r *restore) leastVersion(ctx context.Context) (least uint64, err error) {
 		least, err = site.LeastVersion(ctx, r.Accounts.Executor, string(partition.Secrets.Start))
 		return err
 	})
-	if rpc.CodeOf(err) == rpc.Invalid && r.currentFormat(ctx) < format.V7 { // The owner's release has no such command.
-		return r.state.LeastVersion, nil
-	}
 	return least, err
 }
 

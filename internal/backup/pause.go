@@ -11,7 +11,12 @@ import (
 	"strake/internal/wait"
 )
 
-const renewalInterval = partition.MovePause / 3
+const (
+	renewalInterval = partition.MovePause / 3
+
+	// drainTime lets deliveries that had begun before a pause end.
+	drainTime = 200 * time.Millisecond
+)
 
 // pauser has all servers hold up the renames of some accounts, or the deliveries of events. So a range finds
 // the pause in force wherever a split, a merge, a move or a failover takes it. Only progress depends on that.
@@ -24,19 +29,17 @@ type pauser struct {
 }
 
 // keepPaused begins a pause, and returns once what was under way has had time to drain.
-func (s *survey) keepPaused(ctx context.Context, tenants []string, renew bool, drain time.Duration) (resume func()) {
+func (s *survey) keepPaused(ctx context.Context, tenants []string) (resume func()) {
 	var renewing sync.WaitGroup
 	p := &pauser{endpoint: s.endpoint, leader: s.leader, id: rand.Uint64(), tenants: tenants}
 	paused, stop := untilOutage(ctx, s.leader)
 	p.tell(ctx, false)
-	if renew {
-		renewing.Go(func() {
-			for range wait.Beats(paused, renewalInterval) {
-				p.tell(paused, false)
-			}
-		})
-	}
-	_ = wait.Sleep(ctx, drain)
+	renewing.Go(func() {
+		for range wait.Beats(paused, renewalInterval) {
+			p.tell(paused, false)
+		}
+	})
+	_ = wait.Sleep(ctx, drainTime)
 	return func() {
 		stop()
 		renewing.Wait()

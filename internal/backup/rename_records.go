@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 )
@@ -17,9 +16,6 @@ import (
 
 // unrecordedAmong reads the accounts' records into m, and returns the accounts that may have needed another.
 func (c Cluster) unrecordedAmong(ctx context.Context, s *survey, accounts []string, before []*reading, m *manifest) ([]string, error) {
-	if c.currentFormat(ctx) < format.V8 {
-		return nil, nil
-	}
 	if err := persist(ctx, func(ctx context.Context) error { return c.readRenames(ctx, accounts, m) }); err != nil {
 		return nil, err
 	}

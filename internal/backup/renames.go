@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,21 +10,12 @@ import (
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
-	"strake/internal/wait"
 )
 
 // A rename copies a file and then deletes it, within one account. A backup would have neither name if it took the
 // new one's range before the copy, and the old one's after the delete. So it reads each range's Moves before its
 // first snapshot. If a snapshot has the same, each file that a rename had taken from it was copied before all of them.
-// Otherwise that account's blobs are taken again, while its renames wait: for a halt, or before format 8 for a pause.
-
-const (
-	// Before format 8, the first retakes have one partition.MovePause. The others renew it for as long as they take.
-	briefRetakes, maxRetakes = 2, 5
-
-	// drainTime, and that much more at each retake, lets renames that had begun before a pause end.
-	drainTime = 200 * time.Millisecond
-)
+// Otherwise that account's blobs are taken again, while its renames wait for a halt.
 
 // reading is a range's Moves, as far as they concern an interval.
 type reading struct {
@@ -81,25 +71,7 @@ func (s *survey) readMoves(ctx context.Context, within []keys.Interval) (all []*
 	return all, err
 }
 
-// settleRenames takes the accounts that may lack a file again, and returns those that still may. From format 8 on it leaves that to retakeHalted.
-func (c Cluster) settleRenames(ctx context.Context, s *survey, before []*reading, earlier, m *manifest) (accounts []string, err error) {
-	for _, a := range m.Accounts {
-		accounts = append(accounts, a.Account.Name)
-	}
-	accounts, err = c.crossedAmong(ctx, s, accounts, before, earlier, m)
-	if c.canHalt() {
-		return accounts, err
-	}
-	for retakes := 0; err == nil && len(accounts) > 0 && retakes < maxRetakes; retakes++ {
-		resume := s.pause(ctx, accounts, retakes)
-		if before, err = c.retake(ctx, s, accounts, earlier, m); err == nil {
-			accounts, err = c.crossedAmong(ctx, s, accounts, before, earlier, m) // It may read the Moves again, so renames still wait.
-		}
-		resume()
-	}
-	return accounts, err
-}
-
+// crossedAmong returns those of the accounts that may lack a file, and must be taken again.
 func (c Cluster) crossedAmong(ctx context.Context, s *survey, accounts []string, before []*reading, earlier, m *manifest) (crossed []string, err error) {
 	unrecorded, err := c.unrecordedAmong(ctx, s, accounts, before, m)
 	if err != nil {
@@ -147,17 +119,6 @@ func (m *manifest) account(name string) *accountState {
 		i, m.Accounts = len(m.Accounts), append(m.Accounts, accountState{Account: account.Account{Name: name}})
 	}
 	return &m.Accounts[i]
-}
-
-// pause makes gaps of the accounts' blobs, and has renames there wait.
-func (s *survey) pause(ctx context.Context, accounts []string, retakes int) (resume func()) {
-	for _, name := range accounts {
-		s.forget(blobsOf(name))
-	}
-	if retakes > 0 { // Renames that have waited through one pause must not meet the next.
-		_ = wait.Sleep(ctx, partition.MovePause)
-	}
-	return s.keepPaused(ctx, accounts, retakes >= briefRetakes, time.Duration(retakes+1)*drainTime)
 }
 
 // retake does for the accounts' containers what capture has done for everything.

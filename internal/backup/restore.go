@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/disk"
-	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
@@ -122,8 +121,7 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		return Restored{}, err
 	}
 	if !resuming {
-		r.state = restoreState{Cluster: target.Incarnation, Only: options.Only, Scope: newScope(), Next: map[int][]byte{}}
-		r.state.HadFormat8 = present.Format() >= format.V8
+		r.state = restoreState{Cluster: target.Incarnation, Only: options.Only, Scope: newScope(), Next: map[int][]byte{}, HadFormat8: true}
 	}
 	m, err := r.open(ctx, target, resuming, rand.Text())
 	if err != nil {

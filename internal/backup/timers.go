@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/site"
@@ -16,28 +15,22 @@ import (
 
 // offsets returns the least and the most by which the true time may be ahead of the cluster's run time. They differ
 // while the time is in doubt, since either the calendar or the clocks may be right.
-func (c Cluster) offsets(accounts account.Snapshot) (least, most time.Duration) {
-	if !c.Endpoint.Format().Finalized() { // A cluster of format 6 could not store the rows of a restore that moves timers.
-		return 0, 0
-	}
+func offsets(accounts account.Snapshot) (least, most time.Duration) {
 	_, uncertainty := accounts.Present()
 	return accounts.Offset() + min(0, uncertainty), accounts.Offset() + max(0, uncertainty)
 }
 
 // calendarOffset is the offset for a manifest. Going by the greatest makes timers end late rather than early.
-func (c Cluster) calendarOffset(accounts account.Snapshot) time.Duration {
-	_, most := c.offsets(accounts)
+func calendarOffset(accounts account.Snapshot) time.Duration {
+	_, most := offsets(accounts)
 	return most + accounts.Lead()
 }
 
 // chooseShifts allows for the range that is furthest ahead after an outage, so timers end late in the others.
 func (r *restore) chooseShifts(ctx context.Context, m *manifest, target origin, present account.Snapshot) error {
-	offset, _ := r.offsets(present)
+	offset, _ := offsets(present)
 	r.state.TimerShift = timerShift(m, target, offset+present.Lead())
 	r.state.ExtraShifts = extraShifts(m, present, r.state.TimerShift)
-	if present.Format() < format.V8 {
-		return nil
-	}
 	var most time.Duration
 	for _, name := range r.targets() {
 		err := persist(ctx, func(ctx context.Context) error {
@@ -84,16 +77,14 @@ func (r *restore) shiftOf(account string) time.Duration {
 }
 
 func (s *accountState) noteTimes(accounts account.Snapshot) {
-	if accounts.Format() >= format.V8 {
-		s.Skew, s.Account.Offsets = accounts.LinkOf(s.Account.Name).Skew.By, accounts.OffsetsSoFar(s.Account.Name)
-	}
+	s.Skew, s.Account.Offsets = accounts.LinkOf(s.Account.Name).Skew.By, accounts.OffsetsSoFar(s.Account.Name)
 }
 
 // noteDatesOfOtherSites follows the snapshots. Rows that have come over a link may be dated ahead of this cluster's time.
 func (c Cluster) noteDatesOfOtherSites(ctx context.Context, m *manifest) error {
 	_, accounts, err := c.identify(ctx)
 	for name := range accounts.Links() {
-		if err == nil && accounts.Format() >= format.V8 {
+		if err == nil {
 			err = persist(ctx, func(ctx context.Context) error {
 				latest, err := site.LatestDate(ctx, c.Accounts.Executor, name)
 				m.Ended = max(m.Ended, latest.UnixNano())

@@ -63,7 +63,7 @@ func TestNoRangesLeadShortensARestoredTimer(t *testing.T) {
 	r := new(restore)
 	r.Endpoint = new(rpc.Endpoint)
 	r.Accounts.Executor, r.names = store, []stagedName{{account: "acme"}}
-	offset := r.calendarOffset(accounts)
+	offset := calendarOffset(accounts)
 	if offset != accounts.Offset()+time.Minute {
 		t.Errorf("the manifest's offset is %s, and so not the cluster's", offset)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"strake/internal/admission"
 	"strake/internal/backup/place"
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -41,7 +40,6 @@ type Worker struct {
 	Executor partition.Executor
 	Requests func() int64 // Counts those that the node has served. Nil where there are no clients to make way for.
 
-	format  *format.Gate
 	traffic traffic
 	mu      sync.Mutex
 	latest  *Archive // Kept for its connections.
@@ -49,7 +47,6 @@ type Worker struct {
 
 // Serve has the worker answer on an endpoint.
 func (w *Worker) Serve(endpoint *rpc.Endpoint) {
-	w.format = endpoint.Format()
 	reach.Serve(endpoint, w.reach)
 	copyExtent.Serve(endpoint, w.copyExtent)
 	checkExtent.Serve(endpoint, w.checkExtent)

@@ -1,10 +1,12 @@
 package backup_test
 
 import (
+	"archive/zip"
 	"context"
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +18,6 @@ import (
 	"strake/internal/admin"
 	"strake/internal/backup"
 	"strake/internal/backup/place"
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -131,9 +132,8 @@ func (x *crossing) Call(ctx context.Context, method rpc.Method, head, body []byt
 	return wire.Marshal(status), nil
 }
 
-func (l *lake) backUpAcrossRenames(dir string, times int, version format.Version) error {
+func (l *lake) backUpAcrossRenames(dir string, times int) error {
 	c := pausing(l.T, l.c, "", nil)
-	c.Endpoint.SetFormat(format.NewGate(version))
 	x, w := &crossing{lake: l, times: times}, c.Leader.(watched)
 	w.after = x.after
 	x.Caller, c.Leader, c.Accounts.Executor = w, x, w
@@ -147,7 +147,7 @@ func (l *lake) backUpAcrossRenames(dir string, times int, version format.Version
 func TestABackupHasAFileThatIsRenamedBetweenItsSnapshots(t *testing.T) {
 	t.Parallel()
 	l, dir := newLake(t), t.TempDir()
-	must.Succeed(t, l.backUpAcrossRenames(dir, 1, format.V7))
+	must.Succeed(t, l.backUpAcrossRenames(dir, 1))
 	l.expectFile(dir)
 }
 
@@ -199,21 +199,19 @@ func TestABackupHoldsRenamesOffForAsLongAsItMust(t *testing.T) {
 func TestABackupHasAFileThatIsRenamedWheneverItTakesSnapshots(t *testing.T) {
 	t.Parallel()
 	l, dir := newLake(t), t.TempDir()
-	must.Succeed(t, l.backUpAcrossRenames(dir, -1, format.Newest))
+	must.Succeed(t, l.backUpAcrossRenames(dir, -1))
 	l.expectFile(dir)
 }
 
-func TestBeforeFormat8ABackupSaysThatRenamesHaveCrossedIt(t *testing.T) {
+// The sample has a sound backup of a lake, and then one of format 7 that renames kept crossing. No command may take that for as good.
+func TestABackupThatRenamesCrossedBeforeFormat8SaysSo(t *testing.T) {
 	t.Parallel()
 	l, dir := newLake(t), t.TempDir()
-	sound, warning := create(l.c, dir).ID, "may lack files of "+l.c.Account
-	expectRefusal(t, warning)("", l.backUpAcrossRenames(dir, -1, format.V7))
-	l.expectDoubted(dir, backup.ID(sound), warning)
-}
-
-// expectDoubted checks that no command takes the latest backup for as good as the sound one before it.
-func (l *lake) expectDoubted(dir string, sound backup.ID, warning string) {
-	a := openArchive(l.T, dir)
+	sample := must.Get(zip.OpenReader("testdata/crossed-format-7.zip"))
+	defer sample.Close()
+	must.Succeed(t, os.CopyFS(dir, sample))
+	a, warning := openArchive(l.T, dir), "may lack files of "+l.c.Account
+	sound := must.Get(a.List(l.Context()))[0].ID
 	must.Get(a.Prune(l.Context(), 1, nil))
 	all := must.Get(a.List(l.Context()))
 	if all[0].ID != sound {
@@ -223,10 +221,10 @@ func (l *lake) expectDoubted(dir string, sound backup.ID, warning string) {
 		l.Errorf("the list is %s", listed)
 	}
 	expectRefusal(l.T, warning)(cluster.Run(l.T, "backup", "verify", "--from", dir))
+	must.Get(cluster.Run(l.T, "backup", "prune", "--from", dir, "--id", string(sound))) // They are not known here to be of one cluster.
 	restore := []string{"backup", "restore", "--from", dir, "--container", "lake", "--as", "pond"}
 	expectRefusal(l.T, warning)(l.c.Run(restore...))
 	expectRefusal(l.T, "has been restored, but")(l.c.Run(append(restore, "--id", string(all[len(all)-1].ID))...))
-	must.Get(l.clients.Blobs.DeleteContainer(l.Context(), "pond", nil))
 }
 
 // The account's blobs are in one range, and its containers are the same before the snapshots and after them.

@@ -98,9 +98,9 @@ func TestARenameIsFinishedInARestoredCopyOfItsContainerToo(t *testing.T) {
 	})
 }
 
-func TestABackupThatSpansTheEndOfAnUpgradeHasTheRecordsOfRenames(t *testing.T) {
+func TestABackupThatSpansTheEndOfAnUpgradeHasTheNewFormat(t *testing.T) {
 	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
-		backups, gate, asked := c.Backups(nil), format.NewGate(format.V7), false
+		backups, gate := c.Backups(nil), format.NewGate(format.V8)
 		beginRename(t, c, backups)
 		var listed atomic.Bool
 		backups = stall(backups, func(name string) time.Duration {
@@ -108,14 +108,15 @@ func TestABackupThatSpansTheEndOfAnUpgradeHasTheRecordsOfRenames(t *testing.T) {
 			return 0
 		})
 		backups.Endpoint.SetFormat(gate)
-		backups.LearnFormat = func(context.Context) { // The format rises just after the backup has asked whether it can read the records.
-			if asked {
-				gate.Hear(format.V8)
+		backups.LearnFormat = func(context.Context) { // The format rises while the snapshots are taken.
+			if listed.Load() {
+				gate.Hear(format.V9)
 			}
-			asked = listed.Load()
 		}
 		only := backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "lake", As: "copy"}
-		must.Succeed(t, backups.Restore(t.Context(), must.Get(backups.Create(t)), only))
+		a := must.Get(backups.Create(t))
+		wantError(t, "the backup has format 9", c.StartAnother(harness.Options{Racks: 3, Format: format.V8}).Backups(nil).Restore(t.Context(), a, only))
+		must.Succeed(t, backups.Restore(t.Context(), a, only))
 		awaitRenamed(t, c, "copy")
 	})
 }
