@@ -5,12 +5,11 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/tools/chaos/nemesis"
-	"strake/test/cluster"
 )
 
 // With seven racks the run has each blob extent coded as soon as it is sealed, and in the end reads every blob without three racks' fragments.
 func TestBlobsAreCodedThroughoutARollingUpgrade(t *testing.T) {
-	tr := beginIn(t, []string{"a", "b", "c", "d", "e", "f", "g"}, cluster.Format7, 6, nemesis.Kill, nemesis.EmptyDisk, nemesis.Reshape)
+	tr := beginIn(t, []string{"a", "b", "c", "d", "e", "f", "g"}, 6, nemesis.Kill, nemesis.EmptyDisk, nemesis.Reshape)
 	decodeAndRepair := func() {
 		tr.play(nemesis.ErasureOff, nemesis.NodeNamed("an1"), failover)
 		tr.play(nemesis.EmptyDisk, nemesis.NodeNamed("gn1"), 0)

@@ -89,13 +89,13 @@ func (c *contents) writeBlobs() {
 		"GET blob/box/blocks?comp=blocklist&blocklisttype=all", "GET blob/box/disk?comp=pagelist", "GET blob/box/disk?comp=pagelist&prevsnapshot="+c.snapshot)
 }
 
-func (c *contents) writeManyBlobs() {
+func (c *contents) writeManyBlobs(prefix string) {
 	c.do("PUT blob/many?restype=container", "")
 	var writing errgroup.Group
 	writing.SetLimit(16)
 	for i := range manyBlobs {
 		writing.Go(func() error {
-			if a := c.send(fmt.Sprintf("PUT blob/many/%04d", i), fmt.Sprint(i), blockBlob); a.status != 201 {
+			if a := c.send(fmt.Sprintf("PUT blob/many/%s%04d", prefix, i), fmt.Sprint(i), blockBlob); a.status != 201 {
 				return fmt.Errorf("blob %d: %d %s", i, a.status, a.body)
 			}
 			return nil

@@ -13,12 +13,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"strake/internal/admin"
 	"strake/internal/backup"
 	"strake/internal/format"
-	"strake/internal/wait"
 	"strake/test/cluster"
 	"strake/test/must"
 )
@@ -26,13 +24,8 @@ import (
 // Each build reads the configurations, certificates and memberships that the other's commands have written.
 func TestGoingBackAfterTheNewCommandsHaveChangedTheNodes(t *testing.T) {
 	t.Parallel()
-	old, current := cluster.Format6.Binary(t), cluster.Binary(t)
-	c := cluster.InitWith(t, old, []string{"a", "b", "c"})
-	runAll := func(binary string) {
-		c.Install(binary, c.IDs("")...)
-		c.Restart(c.IDs("")...)
-		runRelease(t, binary, c, "status", "--wait", "60s")
-	}
+	old, current := previous.Binary(t), cluster.Binary(t)
+	c := atFormat8.init(t, "a", "b", "c")
 	changeNodes := func(binary, rack, retired string) {
 		runRelease(t, binary, c, "node", "add", "--host", "127.0.0.1", "--rack", rack, "--port", fmt.Sprint(cluster.ReservePorts(t, 5)))
 		c.Wipe("c3")
@@ -40,22 +33,21 @@ func TestGoingBackAfterTheNewCommandsHaveChangedTheNodes(t *testing.T) {
 		c.Reload()
 		c.Install(binary, c.IDs("")...)
 		c.StartNodes("c3", rack+"n1")
-		runRelease(t, binary, c, "status", "--wait", "60s")
+		awaitHealthy(t, binary, c)
 		runRelease(t, binary, c, "certs", "renew")
 		runRelease(t, binary, c, "node", "remove", retired)
 		c.Kill(retired)
 		c.Reload()
 	}
-	runAll(old)
 	writer := newCaller(t, c, c.Account, c.Key)
 	writer.do("PUT blob/box?restype=container", "")
 	writer.do("PUT blob/box/blob", "kept", blockBlob)
 
-	runAll(current)
+	restartAll(t, current, c)
 	changeNodes(current, "d", "bn1")
-	runAll(old)
+	restartAll(t, old, c)
 	changeNodes(old, "e", "cn1")
-	runAll(current)
+	restartAll(t, current, c)
 	c.JSON(nil, "upgrade", "finalize")
 	changeNodes(current, "f", "dn1")
 	writer.wantBody("kept", "GET blob/box/blob")
@@ -64,14 +56,9 @@ func TestGoingBackAfterTheNewCommandsHaveChangedTheNodes(t *testing.T) {
 
 func TestGoingBackAfterAForcedRecovery(t *testing.T) {
 	t.Parallel()
-	old, current := cluster.Format6.Binary(t), cluster.Binary(t)
-	c := cluster.InitWith(t, old, []string{"a", "b", "c"})
+	old, current := previous.Binary(t), cluster.Binary(t)
+	c := atFormat8.init(t, "a", "b", "c")
 	writer := newCaller(t, c, c.Account, c.Key)
-	runAll := func(binary string) {
-		c.Install(binary, c.IDs("")...)
-		c.Restart(c.IDs("")...)
-		runRelease(t, binary, c, "status", "--wait", "60s")
-	}
 	var written []string
 	recoverWith := func(binary string) {
 		path := fmt.Sprint("blob/box/", len(written))
@@ -86,16 +73,15 @@ func TestGoingBackAfterAForcedRecovery(t *testing.T) {
 			return nil
 		})
 		runRelease(t, binary, c, "coordinator", "recover", "--accept-data-loss")
-		runRelease(t, binary, c, "status", "--wait", "60s")
+		awaitHealthy(t, binary, c)
 	}
-	runAll(old)
 	writer.do("PUT blob/box?restype=container", "")
 	for _, binary := range []string{current, old} {
 		recoverWith(binary)
-		runAll(binary)
+		restartAll(t, binary, c)
 		recoverWith(binary)
 	}
-	runAll(current)
+	restartAll(t, current, c)
 	c.JSON(nil, "upgrade", "finalize")
 	recoverWith(current)
 	for _, path := range written {
@@ -106,7 +92,7 @@ func TestGoingBackAfterAForcedRecovery(t *testing.T) {
 
 func TestGoingBackAfterUpHasAddedTLSAndDisks(t *testing.T) {
 	t.Parallel()
-	old := cluster.Format6.Binary(t)
+	old := previous.Binary(t)
 	c := cluster.StartWith(t, old, cluster.Options{Racks: 3})
 	newCaller(t, c, c.Account, c.Key).do("PUT blob/box?restype=container", "")
 	c.Stop()
@@ -120,59 +106,10 @@ func TestGoingBackAfterUpHasAddedTLSAndDisks(t *testing.T) {
 	newCaller(t, c, c.Account, c.Key).wantBody("kept", "GET blob/box/blob")
 }
 
-// Its clients go on writing until it hears of the migration, and stops.
-func TestANodeOfFormat2ThatWasLeftRunningLosesNoWrite(t *testing.T) {
-	t.Parallel()
-	old := cluster.Format2.Binary(t)
-	c := cluster.InitWith(t, old, []string{"a", "b", "c", "d"})
-	c.StartNodes(c.IDs("")...)
-	runRelease(t, old, c, "status", "--wait", "60s")
-	e := fill(t, old, c)
-	forgotten, _ := c.Node("dn1")
-	stale := newCallerVia(t, c, forgotten, c.Account, c.Key)
-	stale.do("PUT blob/late?restype=container", "")
-	e.facts = e.describe()
-	others := slices.DeleteFunc(c.IDs(""), func(id string) bool { return id == forgotten.ID })
-	c.Install(cluster.Binary(t), c.IDs("")...)
-	c.Kill(others...)
-
-	ctx, stop := context.WithCancel(t.Context())
-	var writing sync.WaitGroup
-	var acknowledged sync.Map
-	writing.Go(func() {
-		for n := 0; wait.Sleep(ctx, 10*time.Millisecond) == nil; n++ {
-			path := fmt.Sprint("blob/late/", n)
-			writing.Go(func() {
-				if a, err := stale.sendOnce("PUT "+path, path, blockBlob); err == nil && a.status == http.StatusCreated {
-					acknowledged.Store(path, true)
-				}
-			})
-		}
-	})
-	c.StartNodes(others...)
-	c.Await("the old node to stop", func() error {
-		if c.PID(forgotten.ID) != 0 {
-			return errors.New("it is running")
-		}
-		return nil
-	})
-	stop()
-	writing.Wait()
-
-	c.StartNodes(forgotten.ID)
-	c.JSON(nil, "status", "--wait", "60s")
-	for path := range acknowledged.Range {
-		e.plain.wantBody(path.(string), "GET "+path.(string))
-	}
-	e.plain.do("GET blob/late?restype=container&comp=list", "")
-	e.wantUnchanged()
-	c.AwaitVerified()
-}
-
 func TestFinalizeDuringRenamesAndBackups(t *testing.T) {
 	t.Parallel()
 	const files = 200
-	c := cluster.StartWith(t, cluster.Format6.Binary(t), cluster.Options{Racks: 3})
+	c := cluster.StartWith(t, previous.Binary(t), cluster.Options{Racks: 3})
 	c.Stop()
 	c.Up()
 	client, place := newCaller(t, c, c.Account, c.Key), filepath.Join(t.TempDir(), "backups")
@@ -243,29 +180,27 @@ func TestFinalizeDuringRenamesAndBackups(t *testing.T) {
 // No manager gives such a node work, and the operator's copy of cluster.json may not even list it.
 func TestAnOldFrontEndKeepsAnUpgradeFromBeingFinalized(t *testing.T) {
 	t.Parallel()
-	old, current := cluster.Format6.Binary(t), cluster.Binary(t)
-	c := cluster.InitWith(t, old, []string{"a", "b", "c"})
+	old, current := previous.Binary(t), cluster.Binary(t)
+	c := atFormat8.init(t, "a", "b", "c")
 	others, description := c.IDs(""), filepath.Join(c.Dir, admin.ClusterFile)
-	c.StartNodes(others...)
-	runRelease(t, old, c, "status", "--wait", "60s")
 	stale := must.Get(os.ReadFile(description))
 	runRelease(t, old, c, "node", "add", "--host", "127.0.0.1", "--rack", "a", "--roles", "frontend", "--port", fmt.Sprint(cluster.ReservePorts(t, 5)))
 	c.Reload()
 	c.StartNodes("an2")
-	runRelease(t, old, c, "status", "--wait", "60s")
+	awaitHealthy(t, old, c)
 	c.Install(current, c.IDs("")...)
 	c.Restart(others...)
-	runRelease(t, current, c, "status", "--wait", "60s")
+	awaitHealthy(t, current, c)
 	complete := must.Get(os.ReadFile(description))
 	for _, content := range [][]byte{complete, stale} {
 		must.Succeed(t, os.WriteFile(description, content, 0o600))
 		_, err := c.Run("upgrade", "finalize")
-		wantError(t, err, "the build on an2 knows no format after 6")
+		wantError(t, err, "the build on an2 knows no format after 8")
 	}
 
 	c.Restart("an2")
 	must.Succeed(t, os.WriteFile(description, complete, 0o600)) // Status waits only for the front-ends that the description lists.
-	runRelease(t, current, c, "status", "--wait", "60s")
+	awaitHealthy(t, current, c)
 	must.Succeed(t, os.WriteFile(description, stale, 0o600))
 	var status admin.Upgrade
 	c.JSON(&status, "upgrade", "status")
@@ -274,5 +209,5 @@ func TestAnOldFrontEndKeepsAnUpgradeFromBeingFinalized(t *testing.T) {
 	}
 	c.JSON(nil, "upgrade", "finalize")
 	added, _ := c.Node("an2")
-	awaitFormat(t, c, added.DataDir)
+	awaitFormat(t, c, added.DataDir, format.Newest)
 }

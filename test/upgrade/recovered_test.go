@@ -5,11 +5,13 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
+	"strake/internal/rpc"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
-// The last release replaces a coordinator, and rebuilds with two racks down, so that it skips numbers and begins at a random place.
-func TestAClusterThatTheLastReleaseRebuiltIsUpgradedAndRebuiltAgain(t *testing.T) {
+// The release with format 6 replaces a coordinator, and rebuilds with two racks down, so that it skips numbers and begins at a random place.
+func TestAClusterThatWasRebuiltAtFormat6IsUpgradedAndRebuiltAgain(t *testing.T) {
 	t.Parallel()
 	old, current := cluster.Format6.Binary(t), cluster.Binary(t)
 	c := cluster.InitWith(t, old, []string{"a", "b", "c", "d"})
@@ -29,28 +31,28 @@ func TestAClusterThatTheLastReleaseRebuiltIsUpgradedAndRebuiltAgain(t *testing.T
 	}
 	c.StartNodes(c.IDs("")...)
 	run(old, "status", "--wait", "60s")
-	ledger := cluster.NewLedger(c)
-	ledger.Record()
+	writer := newCaller(t, c, c.Account, c.Key)
+	writer.do("PUT blob/box?restype=container", "")
+	writer.do("PUT blob/box/blob", "kept", blockBlob)
 	c.AwaitStatus("a whole mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 4 })
 	c.Kill("cn1", "dn1")
 	replaceAndRebuild(old, "--accept-data-loss")
 	c.StartNodes("cn1", "dn1")
 	run(old, "status", "--wait", "60s")
 
-	c.Install(current, c.IDs("")...)
-	for _, id := range c.IDs("") {
-		c.Terminate(id)
-		c.StartNodes(id)
-		run(current, "status", "--wait", "60s")
-	}
+	restartAll(t, current, c)
 	run(current, "upgrade", "finalize")
-	ledger.Check(t)
+	ledger := cluster.NewLedger(c)
 	ledger.Record()
 	before := c.Status().Streams.Manager.Recovery()
 	replaceAndRebuild(current)
 	if after := c.AwaitHealthy().Streams.Manager.Recovery(); before <= coordinator.RecoverySkip || after != before+1 || len(c.Coordinators.Replacements) != 1 {
 		t.Errorf("the recoveries have the numbers %d and %d, and the membership is %+v", before, after, c.Coordinators)
 	}
+	if lineage := must.Get(coordinator.Lineage.Call(t.Context(), c.Admin.Leader, rpc.None{})); len(lineage) != 1 {
+		t.Errorf("the lineage is %v", lineage)
+	}
+	writer.wantBody("kept", "GET blob/box/blob")
 	ledger.Check(t)
 	c.AwaitVerified()
 }

@@ -1,4 +1,4 @@
-// Package upgrade_test runs this build on what earlier releases have stored, and beside the last two.
+// Package upgrade_test runs this build on what earlier releases have stored, and beside the last.
 package upgrade_test
 
 import (
@@ -28,7 +28,7 @@ import (
 // failover is long enough for the other nodes to have taken over from one that is paused.
 const failover = 5 * time.Second
 
-// trial is a cluster that an earlier release has founded, under a load that is recorded and checked.
+// trial is a cluster that the previous release has founded, under a load that is recorded and checked.
 type trial struct {
 	*cluster.Cluster
 	t        *testing.T
@@ -37,28 +37,20 @@ type trial struct {
 	faults   uint64
 }
 
-// eachRollingRelease runs a test for each release that can be upgraded node by node.
-func eachRollingRelease(t *testing.T, test func(t *testing.T, release cluster.Release, from format.Version)) {
-	t.Parallel()
-	t.Run(string(cluster.Format6), func(t *testing.T) { test(t, cluster.Format6, format.Oldest) })
-	t.Run(string(cluster.Format7), func(t *testing.T) { test(t, cluster.Format7, format.V7) })
+func begin(t *testing.T, seed uint64, faults ...nemesis.Kind) *trial {
+	return beginIn(t, []string{"a", "b", "c", "d"}, seed, faults...)
 }
 
-func begin(t *testing.T, release cluster.Release, seed uint64, faults ...nemesis.Kind) *trial {
-	return beginIn(t, []string{"a", "b", "c", "d"}, release, seed, faults...)
-}
-
-func beginIn(t *testing.T, racks []string, release cluster.Release, seed uint64, faults ...nemesis.Kind) *trial {
+func beginIn(t *testing.T, racks []string, seed uint64, faults ...nemesis.Kind) *trial {
 	t.Parallel()
-	tr := &trial{t: t, old: release.Binary(t), new: cluster.Binary(t)}
+	tr := &trial{t: t, old: previous.Binary(t), new: cluster.Binary(t)}
 	tr.Cluster = cluster.InitWith(t, tr.old, racks)
 	for _, id := range tr.IDs("") { // The nemesis harms only nodes that allow faults.
 		path := filepath.Join(tr.Dir, id, local.ConfigFile)
 		must.Succeed(t, os.WriteFile(path, append([]byte("fault_file = 'faults.json'\n"), must.Get(os.ReadFile(path))...), 0o600))
 	}
 	tr.StartNodes(tr.IDs("")...)
-	foundWith(t, release, tr.Cluster)
-	tr.awaitHealthy(tr.old)
+	foundWith(t, previous, tr.Cluster)
 	var err error
 	tr.run, err = chaos.Begin(context.Background(), chaos.Options{
 		Admin: tr.Admin, Faults: faults, Seed: seed, Rate: min(300, 50*runtime.GOMAXPROCS(0)), Ranges: 8, NodeAttributes: cluster.EndWithParent(),
@@ -67,13 +59,6 @@ func beginIn(t *testing.T, racks []string, release cluster.Release, seed uint64,
 	must.Succeed(t, err)
 	t.Cleanup(tr.check)
 	return tr
-}
-
-// foundWith founds a cluster whose nodes have started. Releases before format 7 did that by themselves.
-func foundWith(t *testing.T, release cluster.Release, c *cluster.Cluster) {
-	if release == cluster.Format7 {
-		runRelease(t, release.Binary(t), c, "coordinator", "found")
-	}
 }
 
 // check holds the record against every promise, among them that no write is lost and no gap exceeds 10 s.
@@ -93,9 +78,7 @@ func (tr *trial) check() {
 
 func (tr *trial) awaitHealthy(binary string) {
 	tr.t.Helper()
-	if output, err := cluster.RunWith(binary, "status", "--wait", "60s", "--dir", tr.Dir); err != nil {
-		tr.t.Fatalf("%s status: %v\n%s", binary, err, output)
-	}
+	awaitHealthy(tr.t, binary, tr.Cluster)
 }
 
 // roll follows the manual: it stops each node in turn, starts the binary, and waits for the cluster.
@@ -148,14 +131,14 @@ func (tr *trial) wantFormat(current, next format.Version) {
 func (tr *trial) awaitFinalized() {
 	tr.t.Helper()
 	for _, n := range tr.Nodes {
-		awaitFormat(tr.t, tr.Cluster, n.DataDir)
+		awaitFormat(tr.t, tr.Cluster, n.DataDir, format.Newest)
 	}
 }
 
-func awaitFormat(t *testing.T, c *cluster.Cluster, disk string) {
+func awaitFormat(t *testing.T, c *cluster.Cluster, disk string, want format.Version) {
 	t.Helper()
-	c.Await("the newest format on "+disk, func() error {
-		if found := labelledFormat(t, disk); found != format.Newest {
+	c.Await(fmt.Sprintf("format %d on %s", want, disk), func() error {
+		if found := labelledFormat(t, disk); found != want {
 			return fmt.Errorf("it has format %d", found)
 		}
 		return nil
@@ -175,9 +158,8 @@ func wantError(t *testing.T, err error, reason string) {
 	}
 }
 
-// wantKeyReplaced has a build's command replace a key. Every front-end must then refuse that within the
-// given time, and take the new one. The older release promises 30 s.
-func (tr *trial) wantKeyReplaced(binary, account string, within time.Duration) {
+// wantKeyReplaced has a build's command replace a key. Every front-end must then refuse that at once, and take the new one.
+func (tr *trial) wantKeyReplaced(binary, account string) {
 	tr.t.Helper()
 	const list = "GET blob/?comp=list"
 	replaced := keyOf(tr.t, binary, tr.Cluster, account)
@@ -185,14 +167,10 @@ func (tr *trial) wantKeyReplaced(binary, account string, within time.Duration) {
 		tr.awaitAccepted(newCallerVia(tr.t, tr.Cluster, frontend, account, replaced), list)
 	}
 	runRelease(tr.t, binary, tr.Cluster, "account", "rotate", account, "key1")
-	deadline, fresh := time.Now().Add(within), keyOf(tr.t, binary, tr.Cluster, account)
+	fresh := keyOf(tr.t, binary, tr.Cluster, account)
 	for _, frontend := range tr.With(admin.Frontend) {
-		stale := newCallerVia(tr.t, tr.Cluster, frontend, account, replaced)
-		for sent := time.Now(); stale.send(list, "").status != http.StatusForbidden; sent = time.Now() {
-			if sent.After(deadline) {
-				tr.t.Fatalf("%s accepts a key %s after %s replaced it", frontend.ID, within, binary)
-			}
-			time.Sleep(100 * time.Millisecond)
+		if a := newCallerVia(tr.t, tr.Cluster, frontend, account, replaced).send(list, ""); a.status != http.StatusForbidden {
+			tr.t.Fatalf("%s answers %d to a key that %s has replaced", frontend.ID, a.status, binary)
 		}
 		tr.awaitAccepted(newCallerVia(tr.t, tr.Cluster, frontend, account, fresh), list)
 	}
@@ -208,112 +186,97 @@ func (tr *trial) awaitAccepted(c *caller, line string) {
 	})
 }
 
-// The Makefile runs this first, so that no compiler runs beside the tests that have deadlines.
-func TestEarlierReleasesCanBeBuilt(t *testing.T) {
-	for _, release := range []cluster.Release{cluster.Format1, cluster.Format2, cluster.Format6, cluster.Format7} {
-		must.Get(cluster.RunWith(release.Binary(t), "--help"))
-	}
-}
-
 func (tr *trial) storageNodes() []string { return tr.IDs(admin.Extent) }
 
 func TestRollingUpgradeAndFinalize(t *testing.T) {
-	eachRollingRelease(t, func(t *testing.T, release cluster.Release, from format.Version) {
-		tr := begin(t, release, 1, nemesis.Kill, nemesis.Pause)
-		tr.wantFormat(from, 0)
-		tr.roll(tr.new, tr.IDs(admin.Coordinator)...)
-		tr.wantFinalizeRefused("knows no format after")
-		tr.roll(tr.new, tr.storageNodes()...)
-		tr.wantFormat(from, format.Newest)
+	tr := begin(t, 1, nemesis.Kill, nemesis.Pause)
+	tr.wantFormat(format.V8, 0)
+	tr.roll(tr.new, tr.IDs(admin.Coordinator)...)
+	tr.wantFinalizeRefused("knows no format after")
+	tr.roll(tr.new, tr.storageNodes()...)
+	tr.wantFormat(format.V8, format.Newest)
 
-		tr.Kill("dn1")
-		tr.wantFinalizeRefused("no answer from dn1")
-		restoreOldDisk := tr.SaveDisk("dn1")
-		tr.StartNodes("dn1")
-		tr.awaitHealthy(tr.new)
+	tr.Kill("dn1")
+	tr.wantFinalizeRefused("no answer from dn1")
+	restoreOldDisk := tr.SaveDisk("dn1")
+	tr.StartNodes("dn1")
+	tr.awaitHealthy(tr.new)
 
-		tr.t.Logf("at %s, the upgrade is finalized", tr.run.Recorder.Now().Round(time.Millisecond))
-		tr.JSON(nil, "upgrade", "finalize")
-		tr.wantFormat(format.Newest, 0)
-		tr.awaitFinalized()
-		tr.play(nemesis.Pause, nemesis.NodeNamed("an1"), failover)
+	tr.t.Logf("at %s, the upgrade is finalized", tr.run.Recorder.Now().Round(time.Millisecond))
+	tr.JSON(nil, "upgrade", "finalize")
+	tr.wantFormat(format.Newest, 0)
+	tr.awaitFinalized()
+	tr.play(nemesis.Pause, nemesis.NodeNamed("an1"), failover)
 
-		// With a disk from before, a node starts in the old format while its peers use the new.
-		restoreOldDisk()
-		tr.StartNodes("dn1")
-		tr.awaitHealthy(tr.new)
-		tr.AwaitVerified()
+	// With a disk from before, a node starts in the old format while its peers use the new.
+	restoreOldDisk()
+	tr.StartNodes("dn1")
+	tr.awaitHealthy(tr.new)
+	tr.AwaitVerified()
 
-		n, _ := tr.Node("bn1")
-		tr.Kill(n.ID)
-		_, err := cluster.RunWith(tr.old, n.Command[1:]...)
-		knows := map[format.Version]string{format.Oldest: "only 6", format.V7: "6 to 7"}[from]
-		wantError(t, err, "has format 8, and this version of strake knows "+knows+"; it was left untouched")
-		tr.Wipe(n.ID) // Now only the others can tell it.
-		_, err = cluster.RunWith(tr.old, n.Command[1:]...)
-		wantError(t, err, "the cluster has format 8")
-		tr.StartNodes(n.ID)
-		tr.awaitHealthy(tr.new)
-	})
+	n, _ := tr.Node("bn1")
+	tr.Kill(n.ID)
+	_, err := cluster.RunWith(tr.old, n.Command[1:]...)
+	wantError(t, err, "has format 9, and this version of strake knows 6 to 8; it was left untouched")
+	tr.Wipe(n.ID) // Now only the others can tell it.
+	_, err = cluster.RunWith(tr.old, n.Command[1:]...)
+	wantError(t, err, "the cluster has format 9")
+	tr.StartNodes(n.ID)
+	tr.awaitHealthy(tr.new)
 }
 
 // The storage nodes go first here, so that old managers command new nodes too.
 func TestMixedClusterUnderPauses(t *testing.T) {
-	eachRollingRelease(t, func(t *testing.T, release cluster.Release, from format.Version) {
-		tr := begin(t, release, 2, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
-		pauseBothBuilds := func() {
-			tr.play(nemesis.Pause, nemesis.NodeNamed("an1"), failover)
-			tr.play(nemesis.Pause, nemesis.NodeNamed("cn1"), failover)
-		}
-		tr.crashInto(tr.new, "an1", "bn1")
-		pauseBothBuilds()
-		tr.crashInto(tr.new, tr.IDs(admin.Coordinator)...)
-		pauseBothBuilds()
-		tr.play(nemesis.Pause, nemesis.Leader, failover)
-		tr.wantFormat(from, 0)
-	})
+	tr := begin(t, 2, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
+	pauseBothBuilds := func() {
+		tr.play(nemesis.Pause, nemesis.NodeNamed("an1"), failover)
+		tr.play(nemesis.Pause, nemesis.NodeNamed("cn1"), failover)
+	}
+	tr.crashInto(tr.new, "an1", "bn1")
+	pauseBothBuilds()
+	tr.crashInto(tr.new, tr.IDs(admin.Coordinator)...)
+	pauseBothBuilds()
+	tr.play(nemesis.Pause, nemesis.Leader, failover)
+	tr.wantFormat(format.V8, 0)
 }
 
 // An owner and a coordinator answer the check of a finalize, and are paused before they hear its outcome.
 // They wake in the old format, with requests in hand, when their peers have long used the new.
 func TestFinalizeThatSomeNodesMiss(t *testing.T) {
-	eachRollingRelease(t, func(t *testing.T, release cluster.Release, from format.Version) {
-		tr := begin(t, release, 4, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
-		tr.roll(tr.new, tr.IDs("")...)
-		tr.wantFormat(from, format.Newest)
-		finalized := make(chan error, 1)
-		time.AfterFunc(failover/4, func() {
-			n, _ := tr.Node("c1")
-			_, err := coordinator.TellMembership.CallWithin(t.Context(), failover, n.Member().Peer(tr.Admin.Endpoint), coordinator.Membership{Format: format.Newest})
-			finalized <- err
-		})
-		tr.playTogether(
-			nemesis.Fault{Kind: nemesis.Pause, Target: nemesis.Owner, Hold: 2 * failover},
-			nemesis.Fault{Kind: nemesis.Pause, Target: nemesis.NodeNamed("c2"), Hold: 2 * failover})
-		must.Succeed(t, <-finalized)
-		tr.awaitFinalized()
-		tr.play(nemesis.Kill, nemesis.Owner, 0)
+	tr := begin(t, 4, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
+	tr.roll(tr.new, tr.IDs("")...)
+	tr.wantFormat(format.V8, format.Newest)
+	finalized := make(chan error, 1)
+	time.AfterFunc(failover/4, func() {
+		n, _ := tr.Node("c1")
+		_, err := coordinator.TellMembership.CallWithin(t.Context(), failover, n.Member().Peer(tr.Admin.Endpoint), coordinator.Membership{Format: format.Newest})
+		finalized <- err
 	})
+	tr.playTogether(
+		nemesis.Fault{Kind: nemesis.Pause, Target: nemesis.Owner, Hold: 2 * failover},
+		nemesis.Fault{Kind: nemesis.Pause, Target: nemesis.NodeNamed("c2"), Hold: 2 * failover})
+	must.Succeed(t, <-finalized)
+	tr.awaitFinalized()
+	tr.play(nemesis.Kill, nemesis.Owner, 0)
 }
 
 func TestKeysAreRevokedAtEveryStage(t *testing.T) {
-	const promised = 30 * time.Second
-	tr := begin(t, cluster.Format6, 5)
+	tr := begin(t, 5)
 	runRelease(t, tr.old, tr.Cluster, "account", "create", "second")
 	for _, ids := range [][]string{{"an1", "bn1"}, tr.IDs(admin.Coordinator)} {
 		tr.roll(tr.new, ids...)
-		tr.wantKeyReplaced(tr.old, "second", promised)
-		tr.wantKeyReplaced(tr.new, "second", promised)
+		tr.wantKeyReplaced(tr.old, "second")
+		tr.wantKeyReplaced(tr.new, "second")
 	}
 	tr.roll(tr.new, "cn1", "dn1")
 	description := filepath.Join(tr.Dir, admin.ClusterFile)
 	stale := must.Get(os.ReadFile(description))
 	tr.JSON(nil, "upgrade", "finalize")
-	tr.wantKeyReplaced(tr.new, "second", 0)
+	tr.wantKeyReplaced(tr.new, "second")
 
 	// Another operator may still have the old binary, and a copy of the directory from before.
 	must.Succeed(t, os.WriteFile(description, stale, 0o600))
-	tr.wantKeyReplaced(tr.new, "second", 0)
+	tr.wantKeyReplaced(tr.new, "second")
 	key := keyOf(t, tr.new, tr.Cluster, "second")
 	_, err := cluster.RunWith(tr.old, "account", "rotate", "second", "key1", "--dir", tr.Dir)
 	if err == nil || !strings.Contains(err.Error(), "use the version that its nodes run") {
@@ -325,28 +288,26 @@ func TestKeysAreRevokedAtEveryStage(t *testing.T) {
 }
 
 func TestGoingBackBeforeFinalize(t *testing.T) {
-	eachRollingRelease(t, func(t *testing.T, release cluster.Release, from format.Version) {
-		tr := begin(t, release, 3, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
-		ids := slices.Concat(tr.storageNodes(), tr.IDs(admin.Coordinator))
-		tr.crashInto(tr.new, ids...)
-		tr.wantFormat(from, format.Newest)
-		tr.play(nemesis.Pause, nemesis.NodeNamed("bn1"), failover)
+	tr := begin(t, 3, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
+	ids := slices.Concat(tr.storageNodes(), tr.IDs(admin.Coordinator))
+	tr.crashInto(tr.new, ids...)
+	tr.wantFormat(format.V8, format.Newest)
+	tr.play(nemesis.Pause, nemesis.NodeNamed("bn1"), failover)
 
-		// What the new commands store must suit the old build too.
-		place := filepath.Join(t.TempDir(), "backups")
-		tr.NewAccount("second")
-		tr.JSON(nil, "account", "rotate", "second", "key1")
-		tr.JSON(nil, "backup", "create", "--to", place)
+	// What the new commands store must suit the old build too.
+	place := filepath.Join(t.TempDir(), "backups")
+	tr.NewAccount("second")
+	tr.JSON(nil, "account", "rotate", "second", "key1")
+	tr.JSON(nil, "backup", "create", "--to", place)
 
-		tr.crashInto(tr.old, ids...)
-		tr.awaitHealthy(tr.old)
-		for _, args := range [][]string{{"account", "keys", "second"}, {"backup", "verify", "--from", place}} {
-			if output, err := cluster.RunWith(tr.old, append(args, "--dir", tr.Dir)...); err != nil {
-				t.Errorf("the old build's %s: %v\n%s", strings.Join(args, " "), err, output)
-			}
+	tr.crashInto(tr.old, ids...)
+	tr.awaitHealthy(tr.old)
+	for _, args := range [][]string{{"account", "keys", "second"}, {"backup", "verify", "--from", place}} {
+		if output, err := cluster.RunWith(tr.old, append(args, "--dir", tr.Dir)...); err != nil {
+			t.Errorf("the old build's %s: %v\n%s", strings.Join(args, " "), err, output)
 		}
-		tr.play(nemesis.Pause, nemesis.NodeNamed("an1"), failover)
-	})
+	}
+	tr.play(nemesis.Pause, nemesis.NodeNamed("an1"), failover)
 }
 
 func labelledFormat(t *testing.T, dir string) format.Version {

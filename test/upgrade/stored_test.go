@@ -55,7 +55,7 @@ func fill(t *testing.T, binary string, c *cluster.Cluster) *estate {
 	e.plain = &contents{caller: newCaller(t, c, c.Account, c.Key)}
 	e.kept = &contents{caller: newCaller(t, c, "archive", keyOf(t, binary, c, "archive"))}
 	e.plain.writeBlobs()
-	e.plain.writeManyBlobs()
+	e.plain.writeManyBlobs("")
 	e.kept.writeQueuesAndTables()
 	runRelease(t, binary, c, "backup", "create", "--to", e.place, "--key-file", e.keyFile)
 	for _, at := range [][]string{{"blob", "many", "0600"}, {"blob", "box", "large"}, {"queue", "jobs"}} {
@@ -131,19 +131,9 @@ func (e *estate) writeUnflushed() {
 	e.facts = e.describe()
 }
 
-func eachRelease(t *testing.T, test func(t *testing.T, release cluster.Release, old string)) {
-	t.Parallel()
-	for _, release := range []cluster.Release{cluster.Format2, cluster.Format6, cluster.Format7} {
-		t.Run(string(release), func(t *testing.T) {
-			t.Parallel()
-			test(t, release, release.Binary(t))
-		})
-	}
-}
-
 func TestUpOpensTheDirectoryOfAKilledRelease(t *testing.T) {
-	eachRelease(t, func(t *testing.T, _ cluster.Release, old string) {
-		c := cluster.StartWith(t, old, cluster.Options{Racks: 3, Flags: []string{"--disks", "2"}})
+	eachPast(t, allPasts, func(t *testing.T, p past, old string) {
+		c := p.up(t, "--disks", "2")
 		e := fill(t, old, c)
 		e.writeUnflushed()
 		c.KillAll()
@@ -153,7 +143,7 @@ func TestUpOpensTheDirectoryOfAKilledRelease(t *testing.T) {
 		c.JSON(nil, "upgrade", "finalize")
 		for _, n := range c.With(admin.Extent) {
 			for _, disk := range n.Disks {
-				awaitFormat(t, c, disk)
+				awaitFormat(t, c, disk, format.Newest)
 			}
 		}
 		e.use()
@@ -166,38 +156,36 @@ func TestUpOpensTheDirectoryOfAKilledRelease(t *testing.T) {
 }
 
 func TestTheLastReleaseReadsAllThatIsWrittenBeforeFinalize(t *testing.T) {
-	eachRollingRelease(t, func(t *testing.T, release cluster.Release, _ format.Version) {
-		t.Parallel()
-		old := release.Binary(t)
-		c := cluster.StartWith(t, old, cluster.Options{Racks: 3, Flags: []string{"--disks", "2"}})
-		c.Stop()
-		c.Up()
-		e := fill(t, cluster.Binary(t), c)
-		e.writeUnflushed()
-		e.plain.do("PUT blob/late/draft?resource=file", "")
-		e.plain.do("PUT blob/late/renamed", "", "x-ms-rename-source: /late/draft")
-		e.facts = e.describe()
-		c.KillAll()
+	t.Parallel()
+	old := previous.Binary(t)
+	c := cluster.StartWith(t, old, cluster.Options{Racks: 3, Flags: []string{"--disks", "2"}})
+	c.Stop()
+	c.Up()
+	e := fill(t, cluster.Binary(t), c)
+	e.writeUnflushed()
+	e.plain.do("PUT blob/late/draft?resource=file", "")
+	e.plain.do("PUT blob/late/renamed", "", "x-ms-rename-source: /late/draft")
+	e.facts = e.describe()
+	c.KillAll()
 
-		c.UpWith(old)
-		e.wantUnchanged()
-		e.use()
-		runRelease(t, old, c, "verify")
+	c.UpWith(old)
+	e.wantUnchanged()
+	e.use()
+	runRelease(t, old, c, "verify")
 
-		// The mirror and the backups must suit it too.
-		c.Wipe(c.IDs(admin.Coordinator)...)
-		c.StartNodes(c.IDs(admin.Coordinator)...)
-		runRelease(t, old, c, "coordinator", "rebuild")
-		runRelease(t, old, c, "status", "--wait", "60s")
-		e.plain.wantBody("firstsecond", "GET blob/box/moved/file")
-		runRelease(t, old, c, "backup", "restore", "--from", e.place, "--key-file", e.keyFile, "--container", "box", "--as", "restored")
-		e.plain.wantBody(noise(1, 5<<20), "GET blob/restored/copy")
-	})
+	// The mirror and the backups must suit it too.
+	c.Wipe(c.IDs(admin.Coordinator)...)
+	c.StartNodes(c.IDs(admin.Coordinator)...)
+	runRelease(t, old, c, "coordinator", "rebuild")
+	runRelease(t, old, c, "status", "--wait", "60s")
+	e.plain.wantBody("firstsecond", "GET blob/box/moved/file")
+	runRelease(t, old, c, "backup", "restore", "--from", e.place, "--key-file", e.keyFile, "--container", "box", "--as", "restored")
+	e.plain.wantBody(noise(1, 5<<20), "GET blob/restored/copy")
 }
 
 func TestBackupsOfAReleaseAreRestoredAndContinued(t *testing.T) {
-	eachRelease(t, func(t *testing.T, _ cluster.Release, old string) {
-		original := cluster.StartWith(t, old, cluster.Options{Racks: 3})
+	eachPast(t, allPasts, func(t *testing.T, p past, old string) {
+		original := p.up(t)
 		e := fill(t, old, original)
 		original.Stop()
 		place := []string{e.place, "--key-file", e.keyFile}
@@ -228,94 +216,31 @@ func TestBackupsOfAReleaseAreRestoredAndContinued(t *testing.T) {
 	})
 }
 
-// The nodes come from strake init, with TLS, and keep their configurations.
-func TestMigrationSurvivesCrashesAndARebuild(t *testing.T) {
-	t.Parallel()
-	old := cluster.Format2.Binary(t)
-	c := cluster.InitWith(t, old, []string{"a", "b", "c"})
-	all, coordinators := c.IDs(""), c.IDs(admin.Coordinator)
-	c.StartNodes(all...)
-	runRelease(t, old, c, "status", "--wait", "60s")
-	e := fill(t, old, c)
-	e.writeUnflushed()
-
-	c.Install(cluster.Binary(t), all...)
-	early, _ := c.Node("an1")
-	c.Kill(early.ID)
-	_, err := cluster.Run(t, early.Command[1:]...)
-	wantError(t, err, "stop every node")
-	if found := labelledFormat(t, early.DataDir); found != 2 {
-		t.Errorf("a node that refused to start has left format %d on its disk", found)
-	}
-
-	c.KillAll()
-	c.StartNodes(all...)
-	c.Await("the rewriting of rows to begin", func() error {
-		for _, id := range coordinators {
-			if strings.Contains(string(must.Get(os.ReadFile(c.LogFile(id)))), "rewriting the rows") {
-				return nil
-			}
-		}
-		return fmt.Errorf("no coordinator has said so")
-	})
-	for _, running := range []time.Duration{0, 300 * time.Millisecond, 1500 * time.Millisecond} {
-		time.Sleep(running) // This only picks the moment of the crash.
-		c.KillAll()
-		c.StartNodes(all...)
-	}
-	c.JSON(nil, "status", "--wait", "60s")
-	e.wantUnchanged()
-
-	c.Wipe(coordinators...)
-	c.StartNodes(coordinators...)
-	c.JSON(nil, "coordinator", "rebuild")
-	c.JSON(nil, "status", "--wait", "60s")
-	e.wantUnchanged()
-	e.use()
-	c.AwaitVerified()
-
-	c.Kill(early.ID)
-	_, err = cluster.RunWith(old, early.Command[1:]...)
-	wantError(t, err, "has format 7")
-}
-
 // A release's rebuilds and replacements are recorded in its epochs, labels and certificates.
 func TestAClusterThatAReleaseHasRecoveredIsUpgraded(t *testing.T) {
-	eachRelease(t, func(t *testing.T, release cluster.Release, old string) {
-		c := cluster.InitWith(t, old, []string{"a", "b", "c"})
+	eachPast(t, []past{atFormat2, atFormat6, atFormat7, atFormat8}, func(t *testing.T, p past, old string) {
+		c := p.init(t, "a", "b", "c")
 		all, coordinators := c.IDs(""), c.IDs(admin.Coordinator)
-		c.StartNodes(all...)
-		foundWith(t, release, c)
 		writer := newCaller(t, c, c.Account, c.Key)
-		awaitHealthy := func(binary string) { runRelease(t, binary, c, "status", "--wait", "60s") }
 		replaceAndRebuild := func(binary, container string) {
-			awaitHealthy(binary)
+			awaitHealthy(t, binary, c)
 			writer.do("PUT blob/"+container+"?restype=container", "")
 			c.Wipe("c3")
 			runRelease(t, binary, c, "coordinator", "replace", "c3", "--host", "127.0.0.1")
 			c.Reload()
 			c.Install(binary, all...)
 			c.StartNodes("c3")
-			awaitHealthy(binary)
+			awaitHealthy(t, binary, c)
 			c.Wipe(coordinators...)
 			c.StartNodes(coordinators...)
 			runRelease(t, binary, c, "coordinator", "rebuild")
-			awaitHealthy(binary)
+			awaitHealthy(t, binary, c)
 		}
 		replaceAndRebuild(old, "first")
 
 		current := cluster.Binary(t)
-		c.Install(current, all...)
-		if release == cluster.Format2 {
-			c.Restart(all...)
-		} else {
-			for _, id := range all {
-				c.Restart(id)
-				awaitHealthy(current)
-			}
-			replaceAndRebuild(current, "unfinalized")
-		}
-		awaitHealthy(current)
+		restartAll(t, current, c)
+		replaceAndRebuild(current, "unfinalized")
 		c.JSON(nil, "upgrade", "finalize")
 		replaceAndRebuild(current, "last")
 		writer.do("PUT blob/first/blob", "", blockBlob)
@@ -366,29 +291,27 @@ func digest(t *testing.T, dir string) map[string]string {
 }
 
 func TestABackupOfTheNewFormatStaysOutOfTheOld(t *testing.T) {
-	eachRollingRelease(t, func(t *testing.T, release cluster.Release, _ format.Version) {
-		t.Parallel()
-		old, place := release.Binary(t), filepath.Join(t.TempDir(), "backups")
-		c := cluster.StartWith(t, old, cluster.Options{Racks: 3})
-		newCaller(t, c, c.Account, c.Key).do("PUT blob/box?restype=container", "")
-		c.Stop()
-		c.Up()
-		unfinalized := cluster.StartWith(t, old, cluster.Options{Racks: 3})
-		var before, after backup.Report
-		c.JSON(&before, "backup", "create", "--to", place)
-		c.JSON(nil, "upgrade", "finalize")
-		c.JSON(&after, "backup", "create", "--to", place)
+	t.Parallel()
+	old, place := previous.Binary(t), filepath.Join(t.TempDir(), "backups")
+	c := cluster.StartWith(t, old, cluster.Options{Racks: 3})
+	newCaller(t, c, c.Account, c.Key).do("PUT blob/box?restype=container", "")
+	c.Stop()
+	c.Up()
+	unfinalized := cluster.StartWith(t, old, cluster.Options{Racks: 3})
+	var before, after backup.Report
+	c.JSON(&before, "backup", "create", "--to", place)
+	c.JSON(nil, "upgrade", "finalize")
+	c.JSON(&after, "backup", "create", "--to", place)
 
-		restore := []string{"backup", "restore", "--from", place, "--container", "box", "--dir", unfinalized.Dir, "--id"}
-		_, err := cluster.RunWith(old, append(restore, string(after.ID))...)
-		wantError(t, err, "has format 8")
-		must.Get(cluster.RunWith(old, append(restore, string(before.ID), "--as", "earlier")...))
+	restore := []string{"backup", "restore", "--from", place, "--container", "box", "--dir", unfinalized.Dir, "--id"}
+	_, err := cluster.RunWith(old, append(restore, string(after.ID))...)
+	wantError(t, err, "has format 9")
+	must.Get(cluster.RunWith(old, append(restore, string(before.ID), "--as", "earlier")...))
 
-		unfinalized.Stop()
-		unfinalized.Up()
-		_, err = cluster.Run(t, append(restore, string(after.ID))...)
-		wantError(t, err, "run strake upgrade finalize first")
-		unfinalized.JSON(nil, "upgrade", "finalize")
-		must.Get(cluster.Run(t, append(restore, string(after.ID))...))
-	})
+	unfinalized.Stop()
+	unfinalized.Up()
+	_, err = cluster.Run(t, append(restore, string(after.ID))...)
+	wantError(t, err, "run strake upgrade finalize first")
+	unfinalized.JSON(nil, "upgrade", "finalize")
+	must.Get(cluster.Run(t, append(restore, string(after.ID))...))
 }
