@@ -85,9 +85,9 @@ mutations: ## Break each safety rule in turn, and show which checks notice.
 conformance: build ## Install and run other people's clients and test suites; SUITES picks some.
 	python3 test/conformance/run.py $(SUITES)
 
-# A release is named by the latest tag. It has an image if Podman or Docker is installed, unless ENGINE=none.
+# A release is named by the version in the source. It has an image if Podman or Docker is installed, unless ENGINE=none.
 ARCHES  ?= $(shell go env GOHOSTARCH)
-VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --match 'v*' --dirty 2>/dev/null)),0.0.0-$(shell git describe --always --dirty))
+VERSION := $(shell sed -n 's/^const version = "\(.*\)"$$/\1/p' internal/node/version.go)
 ENGINE  ?= $(if $(shell command -v podman),podman,$(if $(shell command -v docker),docker,none))
 NFPM    := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
@@ -99,7 +99,7 @@ release: ## Leave an archive, a Debian package, a container image and their chec
 
 # The archive has the source too, since the documents link to it.
 release-%:
-	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -trimpath -ldflags '-s -X strake/internal/node.release=$(VERSION)' -o dist/linux_$*/strake ./cmd/strake
+	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -trimpath -ldflags -s -o dist/linux_$*/strake ./cmd/strake
 	git ls-files | tar -czf dist/strake_$(VERSION)_linux_$*.tar.gz --owner 0 --group 0 --files-from - -C dist/linux_$* strake
 	ARCH=$* VERSION=$(VERSION) $(NFPM) package --config deploy/nfpm.yaml --packager deb --target dist/strake_$(VERSION)_$*.deb
 ifneq ($(ENGINE),none)

@@ -36,7 +36,7 @@ type Membership struct {
 
 	// These only grow, whatever the Version. They are here because every node must know them, even without a leader.
 
-	// The cluster's format. The default is the oldest that the build knows.
+	// The cluster's format when the file was written. A node learns of a later one by itself. The default is the oldest that the build serves at.
 	Format format.Version `json:"format" toml:"format" cbor:"format"`
 	// One entry for each node or certificate that has been shut out.
 	Removed []Removal `json:"removed,omitempty" toml:"removed,omitempty" cbor:"removed,omitempty"`

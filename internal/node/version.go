@@ -1,19 +1,7 @@
 package node
 
-import (
-	"runtime/debug"
-)
+// version names this release. The Makefile reads it for the packages, and a test compares it with the changelog's first heading.
+const version = "0.9.0"
 
-// release is set by the linker, in a build that is one.
-var release string
-
-// Version names this build: by its release, or else by the commit that it was made from.
-func Version() string {
-	if release != "" {
-		return release
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
+// Version names this build's release.
+func Version() string { return version }
