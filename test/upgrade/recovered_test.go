@@ -1,11 +1,14 @@
 package upgrade_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/test/cluster"
 	"strake/test/must"
 )
@@ -34,7 +37,13 @@ func TestAClusterThatWasRebuiltAtFormat6IsUpgradedAndRebuiltAgain(t *testing.T) 
 	writer := newCaller(t, c, c.Account, c.Key)
 	writer.do("PUT blob/box?restype=container", "")
 	writer.do("PUT blob/box/blob", "kept", blockBlob)
-	c.AwaitStatus("a whole mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 4 })
+	c.Await("a whole mirror", func() error {
+		status, err := stream.Status.CallWithin(t.Context(), time.Second, c.Admin.Leader, rpc.None{})
+		if err == nil && len(status.Mirror.Nodes) < 4 {
+			err = fmt.Errorf("it is on %v", status.Mirror.Nodes)
+		}
+		return err
+	})
 	c.Kill("cn1", "dn1")
 	replaceAndRebuild(old, "--accept-data-loss")
 	c.StartNodes("cn1", "dn1")
