@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -25,9 +24,8 @@ func checkRunningFormat(ctx context.Context, client *admin.Client) error {
 	if !migrate.IsNeeded(client.Cluster.Coordinators.Format) {
 		return nil
 	}
-	answered := slices.ContainsFunc(client.Coordinators(ctx), func(c admin.CoordinatorState) bool { return c.Err == nil })
-	if running := client.Membership.Current().Format; answered && migrate.IsNeeded(running) {
-		return fmt.Errorf("%w; until then, use the commands of the version that it runs", migrate.ErrRunning(running))
+	if err := migrate.CheckNotRunning(ctx, client.Endpoint, client.Cluster.Coordinators.Members); err != nil {
+		return fmt.Errorf("%w; until then, use the commands of the version that it runs", err)
 	}
 	return nil
 }

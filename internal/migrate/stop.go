@@ -26,13 +26,20 @@ const (
 // askWhoWaits is answered only by a node that is in AwaitStop, with its ID.
 var askWhoWaits = rpc.Procedure[rpc.None, string]{ID: 0x06f1, Name: "migrate.who-waits"}
 
-// ErrRunning says what to do about a running cluster of a format for which IsNeeded.
-func ErrRunning(running format.Version) error {
+// CheckNotRunning fails if the coordinators that answer all have a format for which IsNeeded. It tells them nothing.
+func CheckNotRunning(ctx context.Context, endpoint *rpc.Endpoint, members []coordinator.Member) error {
+	if running, _ := askCoordinators(ctx, endpoint, "", members); IsNeeded(running) {
+		return errRunning(running)
+	}
+	return nil
+}
+
+func errRunning(running format.Version) error {
 	return fmt.Errorf("the cluster is running at format %d, from which it cannot be upgraded node by node; nothing was changed: "+
 		"stop every node, and then start them all with this version, as docs/operations/upgrade.md describes", running)
 }
 
-// AwaitStop returns once the node with that ID may raise its labels, and fails with ErrRunning if the earlier release answers.
+// AwaitStop returns once the node with that ID may raise its labels, and fails if the earlier release answers.
 // The endpoint must have no address, since 0.8.0 takes a node's frames as news of a finalize. It is left listening on bind.
 // After each round of questions that settles nothing, waiting is told which coordinators were silent.
 func AwaitStop(ctx context.Context, endpoint *rpc.Endpoint, bind, id string, known coordinator.Membership, waiting func(silent []string)) error {
@@ -51,7 +58,7 @@ func AwaitStop(ctx context.Context, endpoint *rpc.Endpoint, bind, id string, kno
 		case running >= to || told.Load():
 			return nil
 		case running != 0:
-			return ErrRunning(running)
+			return errRunning(running)
 		case len(known.Members)-len(silent) >= known.Quorum():
 			return nil
 		}
@@ -71,7 +78,7 @@ func askCoordinators(ctx context.Context, endpoint *rpc.Endpoint, self string, m
 			continue
 		}
 		asking.Go(func() {
-			peer := endpoint.Peer(member.Addr)
+			peer := endpoint.Peer(member.Addr) // The release with format 2 takes no call that names it.
 			if condition, err := coordinator.Hello.CallWithin(ctx, askTimeout, peer, coordinator.Membership{}); err == nil {
 				formats[i] = condition.Membership.Format
 			} else if id, _ := askWhoWaits.CallWithin(ctx, askTimeout, peer, rpc.None{}); id == member.ID {

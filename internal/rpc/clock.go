@@ -9,7 +9,7 @@ func (e *Endpoint) Clock() *clock.Deadline { return e.clock }
 // SetClock replaces the endpoint's clock. It must be called before anything else has the endpoint.
 func (e *Endpoint) SetClock(c *clock.Deadline) { e.clock = c }
 
-// IsNode is false for a program that only calls. It has no deadlines to keep, and must not move the cluster's.
+// IsNode is false for an endpoint without an address, such as a command's. It has no deadlines to keep, and must not move the cluster's.
 func (e *Endpoint) IsNode() bool { return e.addr != "" }
 
 // observe takes the clock of a frame. Only nodes send one.

@@ -196,7 +196,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 			return
 		}
 		e.observe(f)
-		if !fromNode && f.isFromNode() {
+		if !fromNode && f.isFromNode() && e.IsNode() {
 			fromNode = true
 			out.carry(e.clock)
 		}
