@@ -150,7 +150,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [neighbours](neighbours.md) | An account may hold a multiple of what it leaves free, of connections and of disk, and its long scans take turns. |
 | [simulation](simulation.md) | The real code runs in Go's virtual time, at the price of exact replay. |
 | [harness](harness.md) | Package `node` wires a whole cluster inside a test, on a platform in memory. |
-| [upgrades](upgrades.md) | One gate in each process says when format 7 may be written, and format 2 is rewritten once, before the front-ends serve. |
+| [upgrades](upgrades.md) | Nodes serve at two formats only, and raise earlier ones with the cluster stopped. One gate in each process says when the newest may be written. |
 | [lab](lab.md) | Overload is tested on one machine, with a namespace, a link and a CPU quota for each node, and a switch in user space. |
 | [bugs](bugs/README.md) | Not a decision: a file for each bug that a search of the whole system found, and what their fixes cost. |
 | [admitted-at-4ec3250f](admitted-at-4ec3250f.md) | Not a decision: a verdict on each fault that was admitted at that commit. |

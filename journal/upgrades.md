@@ -1,6 +1,45 @@
 # Upgrades
 
-## The problem
+## One live format behind the newest
+
+### The problem
+
+0.8.0 could serve at formats 6, 7 and 8, so that any of three releases could run beside it. That took 184 checks of the format in 131 files, and 28 files that only spoke format 6: a second way to detect pauses,
+to revoke keys, to share credit, to move a blob and to number a recovery. Format 9 would have made four. Each change to the path of a request had to be right at all of them, and 0.8.0's tests of mixed clusters each ran twice.
+
+What was stored must still open, however, and a cluster that runs 0.8.0 may never have been finalized.
+
+### Options
+
+| option | why not |
+| --- | --- |
+| Refuse formats 6 and 7, and tell operators to finalize with 0.8.0. | It needs no code, but a directory would then open only with a binary that its owner may no longer have. |
+| A command that rewrites the disks offline. | There is nothing to rewrite. 0.8.0's finalize changed one number, and every reader takes the old rows. A command would also have to reach every disk of every machine. |
+| Raise a stopped cluster straight to 9, so that every older caller is refused. | A `node.toml` keeps the format that it was written with. A node that lost its disk in the middle of a rolling upgrade would read 6 there, and finalize the cluster. Format 9 also has steps that need running front-ends. |
+| Raise to 8 unless an old coordinator answers, as 0.8.0 did for format 2. | Silence proves nothing. One node with the new binary, behind a cut link or first up after a power cut, would raise itself. Its gossip would then stop every old node, for good. |
+| Raise once most coordinators' ports refuse connections. | That is just as true after a power cut, and a firewall that drops packets would hold everybody up. |
+| **Raise to 8 once most coordinators say that they run this build and wait, or one has been raised.** | Chosen. It is about 90 lines. |
+
+The raise is then the same as a finalize by 0.8.0 at which every node crashed, which that release's fault tests cover. So the other packages needed no migration: each took its checks of formats 7 and 8 for true, and deleted the other side.
+
+An old storage node that was left running is not looked for, since a node knows only the coordinators. Builds before 0.8.0 are refused by every new node, and stop when gossip reaches them. 0.8.0 goes over to format 8, as after any finalize that it had missed.
+
+The price is that a node with an old `node.toml` and no label waits for a coordinator before it starts. It could not have joined without one. If most coordinators are lost as well, `format = 8` in one file ends the wait.
+
+### What failed
+
+- **Waiting changed the cluster.** A node that waits listens on its port, and answered the pings of old nodes like any endpoint, with its clock. 0.8.0 at format 6 takes a frame with a clock as news of a finalize, so the whole running cluster went to format 7.
+  I had guarded only the frames that the waiting node sends as a caller. The test that found it restarts the old nodes around two waiting ones, and then reads every label. An endpoint without an address now answers with no clock.
+- **The commands did not notice a cluster of format 2.** They asked each coordinator by its name, which that release does not understand, and took the error for silence. They now ask as a node does.
+- **0.8.0's `upgrade finalize` would have raised a cluster to 9,** since it goes by the number that each node reports, and would have skipped the steps of that format. This was found by reading. Nodes now report 8 in the field that it reads, and 9 in a new one.
+- **A test waited in vain for 38e9842 to be healthy after a rebuild.** The rebuild had missed two empty extents that were just being made, which that release reports until they are dropped. The test now drops them.
+
+### Versions
+
+Releases were named by commits, since the Makefile wanted a tag and a clone may have none. The version is now a constant in the source. A test compares it with the changelog and with the table of releases in the manual.
+The cost is that two builds from between releases print the same version.
+
+## Opening what earlier releases stored
 
 38e9842 refused the directories and the backups of ee19a51, although that release's manual promised that every later build would read them. `strake up` on such a directory removed `cluster.json`, and then
 neither served nor exited. Formats 3 to 6 had each been introduced by refusing the one before. The rolling upgrade had only ever been tested against a made-up next format, patched into the same source.

@@ -47,7 +47,11 @@ func TestAClusterThatWasRebuiltAtFormat6IsUpgradedAndRebuiltAgain(t *testing.T) 
 	c.Kill("cn1", "dn1")
 	replaceAndRebuild(old, "--accept-data-loss")
 	c.StartNodes("cn1", "dn1")
-	run(old, "status", "--wait", "60s")
+	c.Await("the old release to be healthy", func() error { // It has no record of the empty extents that were just being made.
+		_, _ = cluster.RunWith(old, "extent", "drop-unexplained", "--accept-data-loss", "--dir", c.Dir)
+		_, err := cluster.RunWith(old, "status", "--wait", "2s", "--dir", c.Dir)
+		return err
+	})
 
 	restartAll(t, current, c)
 	run(current, "upgrade", "finalize")
