@@ -72,7 +72,8 @@ func TestGoingBackAfterAForcedRecovery(t *testing.T) {
 			}
 			return nil
 		})
-		runRelease(t, binary, c, "coordinator", "recover", "--accept-data-loss")
+		flags := map[string][]string{current: {"--keep-access"}}[binary]
+		runRelease(t, binary, c, append([]string{"coordinator", "recover", "--accept-data-loss"}, flags...)...)
 		awaitHealthy(t, binary, c)
 	}
 	writer.do("PUT blob/box?restype=container", "")

@@ -130,7 +130,16 @@ func StoreMetadata(entry *catalog.Entry, metadata []byte) error {
 // Create makes the container.
 func (t Container) Create(ctx context.Context, metadata []byte, public access.Public) (ContainerStatus, error) {
 	entry := catalog.Entry{Name: t.Name, Policy: ContainerPolicy{TagIndex: TagIndex{State: Indexed}}.stored()}
-	(&ContainerStatus{Metadata: metadata, Access: access.Rules{Public: public}}).store(&entry)
+	return t.create(ctx, entry, ContainerStatus{Metadata: metadata, Access: access.Rules{Public: public}})
+}
+
+// CreateUnindexed makes the container as a restore leaves one, so that a check can watch its tag index being built.
+func (t Container) CreateUnindexed(ctx context.Context) (ContainerStatus, error) {
+	return t.create(ctx, catalog.Entry{Name: t.Name}, ContainerStatus{})
+}
+
+func (t Container) create(ctx context.Context, entry catalog.Entry, status ContainerStatus) (ContainerStatus, error) {
+	status.store(&entry)
 	entry, err := t.Catalog.Create(ctx, t.Account, entry)
 	if err != nil {
 		return ContainerStatus{}, err

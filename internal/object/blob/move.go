@@ -80,11 +80,11 @@ func (m *Movable) DropPieces() error {
 // A blob that has it in its Origin was made of just that, so a rename that finds it there has only to delete the source.
 type Delivery struct {
 	Digest  string
-	format7 string // As a rename stored it that began at format 7 or earlier.
+	Format7 string // As a rename stored it that began at format 7 or earlier.
 }
 
 // Is reports whether a digest is that delivery's.
-func (d Delivery) Is(digest string) bool { return digest == d.Digest || digest == d.format7 }
+func (d Delivery) Is(digest string) bool { return digest == d.Digest || digest == d.Format7 }
 
 // DeliveryTo is the same for every part. The displacement is that of the rename's record, if a restore has stored that.
 func (m *Movable) DeliveryTo(from, to Ref, d Displacement) Delivery {

@@ -38,9 +38,7 @@ func newUnindexed(t *testing.T) tagged {
 	f := newFixture(t)
 	c := f.ref.Container
 	c.Name = "tagged"
-	entry := catalog.Entry{Name: c.Name}
-	new(ContainerStatus).store(&entry)
-	f.ok(c.Catalog.Create(t.Context(), c.Account, entry))
+	f.ok(c.CreateUnindexed(t.Context()))
 	return tagged{f, c}
 }
 

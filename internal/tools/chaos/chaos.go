@@ -19,8 +19,6 @@ import (
 	"time"
 
 	"strake/internal/admin"
-	"strake/internal/format"
-	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
@@ -238,9 +236,7 @@ func (r *Run) container(ctx context.Context, name string) blob.Container {
 func (r *Run) createUnindexed(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, check.MaxAnswerTime)
 	defer cancel()
-	container := r.container(ctx, name)
-	container.Format = format.NewGate(format.Oldest)
-	_, err := container.Create(ctx, nil, access.Private)
+	_, err := r.container(ctx, name).CreateUnindexed(ctx)
 	return err
 }
 

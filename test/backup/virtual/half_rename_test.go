@@ -67,8 +67,8 @@ func copyFile(t *testing.T, lake blob.Container, into string, version format.Ver
 	from, to := blob.Ref{Container: lake, Name: "old/file"}, blob.Ref{Container: lake, Name: "new/file"}
 	to.Container.Name = into
 	m := must.Get(from.Movable(t.Context(), blob.MoveOptions{To: to}))
-	from.Container.Format = format.NewGate(version)
-	m.Origin.Delivery = m.DeliveryTo(from, to, blob.Displacement{}).Digest
+	delivery := m.DeliveryTo(from, to, blob.Displacement{})
+	m.Origin.Delivery = map[format.Version]string{7: delivery.Format7, format.V8: delivery.Digest}[version]
 	must.Get(to.Receive(t.Context(), m, blob.Conditions{}))
 }
 
@@ -125,7 +125,7 @@ func TestABackupThatSpansTheEndOfAnUpgradeHasTheNewFormat(t *testing.T) {
 func backUpRenameIntoPond(t *testing.T, c *harness.Cluster) (restore func(name, as string)) {
 	backups := c.Backups(nil)
 	must.Get(c.Clients().Blobs.CreateContainer(t.Context(), "pond", nil))
-	copyFile(t, beginRenameInto(t, c, backups, "pond"), "pond", format.V7)
+	copyFile(t, beginRenameInto(t, c, backups, "pond"), "pond", 7)
 	a := must.Get(backups.Create(t))
 	awaitNoRecord(t, c)
 	return func(name, as string) {
@@ -168,7 +168,7 @@ func TestARenameIsFinishedOnceBothItsContainersHaveBeenRestored(t *testing.T) {
 func TestARestoredRenameKnowsACopyFromBeforeFormat8(t *testing.T) {
 	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
 		backups := c.Backups(nil)
-		copyFile(t, beginRename(t, c, backups), "lake", format.V7)
+		copyFile(t, beginRename(t, c, backups), "lake", 7)
 		only := backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "lake", As: "copy"}
 		must.Succeed(t, backups.Restore(t.Context(), must.Get(backups.Create(t)), only))
 		time.Sleep(blob.RenameGrace + time.Minute) // The time is virtual.
