@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sort"
 
@@ -12,49 +13,88 @@ import (
 // maxBarren is above the number of commands in which any range can be read.
 const maxBarren = 4096
 
+// Interest stands for the rows that a search is for. It is comparable, and an application has only a few.
+type Interest interface {
+	// MayReveal reports whether putting or deleting any key could make such a row of it, or of an earlier one of its partition key.
+	MayReveal(key []byte, deletes bool) bool
+}
+
 // Barren is an interval that has been given to Tx.NoteBarren.
 type Barren struct {
 	keys.Interval
 	Since uint64 // The first record after which it is known to be so.
+	id    uint64 // Random, so that no other owner's or later note has it.
 }
 
-// BarrenSet has intervals in order, each with an end. None overlaps another.
-type BarrenSet []*Barren
+// BarrenSets has the intervals of each interest in order, each with an end. None overlaps another of its interest.
+type BarrenSets map[Interest][]*Barren
 
-// search returns the place of the first interval that ends after key.
-func (s BarrenSet) search(key []byte) int {
-	return sort.Search(len(s), func(i int) bool { return s[i].EndsAfter(key) })
+// searchBarren returns the place of the first interval that ends after key.
+func searchBarren(set []*Barren, key []byte) int {
+	return sort.Search(len(set), func(i int) bool { return set[i].EndsAfter(key) })
 }
 
 // Past implements Tx.PastBarren for a snapshot that ends with that record.
-func (s BarrenSet) Past(key []byte, sequence uint64) []byte {
-	for i := s.search(key); i < len(s) && s[i].Contains(key) && s[i].Since <= sequence; i++ {
-		key = s[i].End
+func (s BarrenSets) Past(of Interest, key []byte, sequence uint64) []byte {
+	set := s[of]
+	for i := searchBarren(set, key); i < len(set) && set[i].Contains(key) && set[i].Since <= sequence; i++ {
+		key = set[i].End
 	}
 	return key
 }
 
-// Add takes the first part of an interval that the set lacks, or returns nil. That counts once the caller has set its Since.
-func (s *BarrenSet) Add(within keys.Interval) *Barren {
-	if len(*s) == maxBarren {
-		*s = nil
+// Identity is what Tx.NoteBarren returns for a snapshot that ends with that record.
+func (s BarrenSets) Identity(of Interest, within keys.Interval, sequence uint64) (sum uint64) {
+	if within.EndsAfter(s.Past(of, within.Start, sequence)) {
+		return rand.Uint64()
 	}
-	start, end := s.Past(within.Start, math.MaxUint64), within.End
-	i := s.search(start)
-	if i < len(*s) && within.EndsAfter((*s)[i].Start) {
-		end = (*s)[i].Start
+	set := s[of]
+	for i := searchBarren(set, within.Start); i < len(set) && within.EndsAfter(set[i].Start); i++ {
+		sum += set[i].id
 	}
-	if bytes.Compare(start, end) >= 0 {
-		return nil
+	return sum
+}
+
+// Add takes the parts of an interval that the set lacks. Each counts once the caller has set its Since.
+func (s *BarrenSets) Add(of Interest, within keys.Interval) (added []*Barren) {
+	if *s == nil {
+		*s = BarrenSets{}
 	}
-	added := &Barren{keys.Interval{Start: bytes.Clone(start), End: bytes.Clone(end)}, math.MaxUint64}
-	*s = slices.Insert(*s, i, added)
+	if len((*s)[of]) >= maxBarren {
+		delete(*s, of)
+	}
+	for start := s.Past(of, within.Start, math.MaxUint64); within.EndsAfter(start); start = s.Past(of, start, math.MaxUint64) {
+		set, end := (*s)[of], within.End
+		i := searchBarren(set, start)
+		if i < len(set) && within.EndsAfter(set[i].Start) {
+			end = set[i].Start
+		}
+		part := &Barren{keys.Interval{Start: bytes.Clone(start), End: bytes.Clone(end)}, math.MaxUint64, rand.Uint64()}
+		(*s)[of], added = slices.Insert(set, i, part), append(added, part)
+	}
 	return added
 }
 
-// Forget drops the interval that has key, if any does.
-func (s *BarrenSet) Forget(key []byte) {
-	if i := s.search(key); i < len(*s) && (*s)[i].Contains(key) {
-		*s = slices.Delete(*s, i, i+1)
+// NoteWrite drops the intervals that a put or a delete may end.
+func (s BarrenSets) NoteWrite(key []byte, deletes bool) {
+	for of := range s {
+		if of.MayReveal(key, deletes) {
+			s.Forget(of, keys.Boundary(key), key)
+		}
+	}
+}
+
+// Forget drops the intervals that have any key from first through last.
+func (s BarrenSets) Forget(of Interest, first, last []byte) {
+	set := s[of]
+	from := searchBarren(set, first)
+	to := from
+	for to < len(set) && bytes.Compare(set[to].Start, last) <= 0 {
+		to++
+	}
+	if to-from == len(set) {
+		delete(s, of)
+	} else if from < to {
+		s[of] = slices.Delete(set, from, to)
 	}
 }

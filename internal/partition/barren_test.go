@@ -8,31 +8,62 @@ import (
 	"strake/internal/partition/keys"
 )
 
+// anyPut is an interest in every row.
+type anyPut struct{}
+
+func (anyPut) MayReveal(_ []byte, deletes bool) bool { return !deletes }
+
 func TestABarrenSetPassesOnlyWhatWasNotedAndNotPutSince(t *testing.T) {
-	const size = 40
+	const first, size = 'A', 40
 	random := rand.New(rand.NewPCG(1, 2))
-	var set BarrenSet
-	var barren [size + 8]bool
+	var set BarrenSets
+	var barren [first + size + 8]bool
+	var puts [len(barren)]int
+	type sighting struct {
+		within   string
+		identity uint64
+	}
+	putsAt := map[sighting][]int{}
 	for range 20_000 {
-		at := byte(random.IntN(size))
+		at := first + byte(random.IntN(size))
 		if end := at + 1 + byte(random.IntN(8)); random.IntN(3) > 0 {
+			within := keys.Interval{Start: []byte{at}, End: []byte{end}}
 			for i := at; i < end; i++ {
 				barren[i] = true
 			}
-			if added := set.Add(keys.Interval{Start: []byte{at}, End: []byte{end}}); added != nil {
+			for _, added := range set.Add(anyPut{}, within) {
 				added.Since = 1
 			}
-			if set.Past([]byte{at}, 1)[0] == at || set.Past([]byte{at}, 0)[0] != at {
+			set.NoteWrite(within.Start, true)
+			if set.Past(anyPut{}, within.Start, 1)[0] < end || set.Past(anyPut{}, within.Start, 0)[0] != at {
 				t.Fatalf("key %d is not passed from just its record on", at)
 			}
+			seen := sighting{string([]byte{at, end}), set.Identity(anyPut{}, within, 1)}
+			if early := set.Identity(anyPut{}, within, 0); seen.identity != set.Identity(anyPut{}, within, 1) || early == set.Identity(anyPut{}, within, 0) {
+				t.Fatalf("%s does not keep its identity from just its record on", seen.within)
+			}
+			if earlier, found := putsAt[seen]; found && !slices.Equal(earlier, puts[at:end]) {
+				t.Fatalf("%s has kept its identity through a put", seen.within)
+			}
+			putsAt[seen] = slices.Clone(puts[at:end])
 		} else {
 			barren[at] = false
-			set.Forget([]byte{at})
+			puts[at]++
+			set.NoteWrite([]byte{at}, false)
 		}
-		for from := range byte(size) {
-			if past := set.Past([]byte{from}, 1)[0]; slices.Contains(barren[from:past], false) {
+		for from := byte(first); from < first+size; from++ {
+			if past := set.Past(anyPut{}, []byte{from}, 1)[0]; slices.Contains(barren[from:past], false) {
 				t.Fatalf("it passes from %d to %d of %v", from, past, barren)
 			}
 		}
+	}
+}
+
+func TestAWriteEndsTheNotesOnEarlierRowsOfItsPartitionKey(t *testing.T) {
+	var set BarrenSets
+	set.Add(anyPut{}, keys.Interval{Start: []byte("a"), End: keys.AppendRow([]byte("b"), "1")})[0].Since = 0
+	set.NoteWrite(keys.AppendRow([]byte("b"), "2"), false)
+	if past := set.Past(anyPut{}, []byte("a"), 0); string(past) != "a" {
+		t.Errorf("it passes to %q", past)
 	}
 }

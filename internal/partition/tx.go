@@ -67,12 +67,15 @@ type Tx interface {
 	// Scan returns a cursor over the part of within that lies in the range.
 	Scan(within keys.Interval) Cursor
 
-	// NoteBarren says that the command has found nothing of interest in an interval. An application has only one meaning for that, and no
-	// delete can end it. The owner may remember it until a row is put there. It may first have check read a later state of those rows.
-	NoteBarren(within keys.Interval, check func(Cursor) bool)
+	// NoteBarren says that the command has found nothing of interest in an interval of its range, which has an end. The owner may remember that
+	// until a write could change it. It may first call holds for parts of the interval, during which the Tx shows a later state.
+	//
+	// The identities of several intervals can be added up. If the commands of two searches, one after the other,
+	// each cover the same keys and get the same sum, all those keys were barren for the whole time between the two.
+	NoteBarren(of Interest, within keys.Interval, holds func(keys.Interval) bool) (identity uint64)
 
 	// PastBarren returns the end of what is known to be barren from key on, or else key.
-	PastBarren(key []byte) []byte
+	PastBarren(of Interest, key []byte) []byte
 
 	// Reserve takes memory for what the command is about to build, beyond two copies of each row that it reads.
 	// If that fails the command must return. Its writes are discarded, and it is run again once there is room.

@@ -540,7 +540,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [exclusive-retry-refused](exclusive-retry-refused.md) | The retry of an interrupted rename with `If-None-Match: *` got 409, and the rename was then finished. | fixed |
 | [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) | A range stayed closed for over 20 s after it had left an owner whose link was very narrow. | fixed |
 | [narrow-owner-stays](narrow-owner-stays.md) | A range can take no write for over 10 s before it leaves an owner whose link is very narrow. | **open** |
-| [prefix-missed-across-ranges](prefix-missed-across-ranges.md) | A listing or a look-up can miss a prefix whose blobs are replaced while it is searched. | **open** |
+| [prefix-missed-across-ranges](prefix-missed-across-ranges.md) | A listing or a look-up could miss a prefix whose blobs were replaced while it was searched. | fixed |
 | [lost-pages-fail-listing](lost-pages-fail-listing.md) | Get Page Ranges got 500 for a restored blob with lost pages. | fixed |
 | [hung-label-looks-down](hung-label-looks-down.md) | `coordinator list` called a working coordinator down if its label hung. | fixed |
 | [import-loses-appended-alias](import-loses-appended-alias.md) | An imported blob that the Data Lake API had only added to lost its other name. | fixed |

@@ -12,7 +12,7 @@ The marker was the key of the prefix's first blob, so the next page began in the
 
 A page that has stopped within a prefix that it has not shown gives the start of that prefix as its marker, whether it stopped for its limit, its time or the end of a range.
 
-A page that began within the prefix keeps its place, since a listing must get past any number of deleted blobs. Nor is there a snapshot across ranges. So a prefix that takes several commands to search can still be missed if, during that search, it gains a blob behind the listing and loses all those ahead. That is open, as [prefix-missed-across-ranges](prefix-missed-across-ranges.md).
+A page that began within the prefix keeps its place, since a listing must get past any number of deleted blobs. Nor is there a snapshot across ranges. So a prefix that takes several commands to search can still be missed if, during that search, it gains a blob behind the listing and loses all those ahead. That was mended later, as [prefix-missed-across-ranges](prefix-missed-across-ranges.md).
 
 ## Tests
 

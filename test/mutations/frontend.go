@@ -41,6 +41,9 @@ var frontendMutations = []mutation{
 	{19, "a request that has changed something may still be refused",
 		one("frontend/datalake/errors.go", "err == nil || !p.changed.Load() {", "true {")},
 
+	{19, "a retry is judged before its rename has been finished",
+		one("frontend/datalake/claim.go", "(c.begun || c.resumed != nil) && c.repeats(claimant)", "c.repeats(claimant)")},
+
 	{19, "a rename stores no record",
 		one("frontend/datalake/record.go", "slices.Sort(n.plan.replaces)", "if true {\nreturn nil\n}\nslices.Sort(n.plan.replaces)")},
 

@@ -140,7 +140,8 @@ func (p *listPage) step() (blob.Progress, error) {
 	for _, path := range found {
 		p.add(path)
 	}
-	p.From = next.From
+	next.Prefix, next.Delimiter, next.Limit = p.Prefix, p.Delimiter, p.Limit
+	p.Listing = next
 	if progress == blob.Full && p.Limit > 0 { // Some of its entries had been shown already.
 		progress = blob.Paused
 	}

@@ -52,13 +52,10 @@ func lookUp(ctx context.Context, path blob.Ref) (found, error) {
 
 // lookBeneath finds an implicit directory at path if any blob lies beneath it.
 func lookBeneath(ctx context.Context, path blob.Ref) (f found, err error) {
-	listing := &blob.Listing{Prefix: path.Name + "/", Limit: 1}
-	for progress := blob.Paused; progress == blob.Paused && f.kind == absent && err == nil; {
-		progress, err = path.Container.List(ctx, listing, func(e *blob.Entry) {
-			f = found{kind: directory, implicit: true}
-			f.Created, f.Modified = e.Created, e.Modified
-		})
-	}
+	err = path.Container.FindAny(ctx, path.Name+"/", func(e *blob.Entry) {
+		f = found{kind: directory, implicit: true}
+		f.Created, f.Modified = e.Created, e.Modified
+	})
 	return f, err
 }
 

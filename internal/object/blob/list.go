@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"strake/internal/buffer"
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -37,6 +38,11 @@ type Listing struct {
 	Orphans     bool   // Without Versions: also one version of each blob that has no current one.
 	Uncommitted bool   // Also blobs that have only uncommitted blocks.
 	Where       string // If not empty, a valid tag search that blobs must satisfy.
+
+	search prefixSearch // Of the prefix at From, if one command has not been enough for that.
+
+	identifies bool   // It is a step of such a search, and needs format 9.
+	identity   uint64 // Of the notes which say that the step has found nothing.
 }
 
 func (l *Listing) code(c *codec) {
@@ -50,6 +56,16 @@ func (l *Listing) code(c *codec) {
 	c.flag(&l.Orphans)
 	c.flag(&l.Uncommitted)
 	text(c, &l.Where)
+}
+
+// listArgs are a listing and, only if that is set, its flag identifies.
+type listArgs struct{ *Listing }
+
+func (a listArgs) code(c *codec) {
+	a.Listing.code(c)
+	if a.identifies || c.decoding && c.in.Len() > 0 {
+		c.flag(&a.identifies)
+	}
 }
 
 // Entry is a blob, a snapshot, a previous version, or a prefix that stands for many.
@@ -77,7 +93,7 @@ const (
 const timeBytes = 8
 
 // An entry on the wire is one of these, a name and, but for a prefix, a
-// snapshot's time and properties. The last is a Progress and where to go on.
+// snapshot's time and properties. The last is a Progress, an identity if one was asked for, and where to go on.
 const (
 	blobEntry   = 1
 	prefixEntry = 2
@@ -87,21 +103,42 @@ const (
 // List shows visit the entries from l.From on that one range can give in one
 // command, and reuses the Entry and its bytes. It lowers l.Limit by their number,
 // and moves l.From past them, or empties it if the listing is done.
+// From format 9 it never leaves l.From within a prefix. It stays at the start of one until it knows whether that exists.
 func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Progress, error) {
 	if start := keys.AppendEscaped(nil, l.Prefix); bytes.Compare(l.From, start) < 0 {
 		l.From = start
 	}
-	return t.list(ctx, listCommand, l, l, visit)
+	if l.Delimiter != "" && l.search.prefix != "" && bytes.Equal(l.From, l.search.start) {
+		return t.goOnWithSearch(ctx, l, visit)
+	}
+	start := l.From
+	progress, err := t.list(ctx, listCommand, l, l, visit)
+	if err != nil || l.Delimiter == "" || progress == Paused && !t.Format.AtLeast(format.V9) {
+		return progress, err
+	}
+	if prefix := l.prefixAt(l.From); prefix != nil {
+		place := slices.MaxFunc([][]byte{keys.AppendEscaped(nil, prefix), start}, bytes.Compare)
+		if progress == Paused && bytes.Compare(place, l.From) < 0 {
+			l.search = prefixSearch{prefix: string(prefix), start: place, at: place}
+		}
+		l.From = place
+	}
+	return progress, nil
 }
 
 // EndPage is for a listing that a client will go on with later, and whose page began at start. If that has stopped
-// within a prefix that it has yet to show, it goes back to the start of that, since the prefix may have other blobs by then.
+// within a prefix, as it can before format 9, it goes back to the start of that, since the prefix may have other blobs by then.
 func (l *Listing) EndPage(start []byte) {
-	if prefix := l.prefixOf(keys.Unescape(keys.Boundary(l.From))); prefix != nil {
+	if prefix := l.prefixAt(l.From); prefix != nil {
 		if place := keys.AppendEscaped(nil, prefix); bytes.Compare(place, start) > 0 {
 			l.From = place
 		}
 	}
+}
+
+// prefixAt is prefixOf for a place in the listing.
+func (l *Listing) prefixAt(place []byte) []byte {
+	return l.prefixOf(keys.Unescape(keys.Boundary(place)))
 }
 
 // prefixOf returns the prefix that stands for a name, or nil if there is none.
@@ -141,6 +178,9 @@ func (t Container) list(ctx context.Context, command *partition.Command, l *List
 		l.Limit--
 	}
 	progress := Progress(c.in.Byte())
+	if l.identifies {
+		number(c, &l.identity)
+	}
 	l.From = bytes.Clone(c.in.Rest())
 	return progress, c.in.Err()
 }
@@ -156,11 +196,12 @@ type lister struct {
 	reply          []byte
 	progress       Progress
 	lastHead       []byte // The boundary of the latest blob whose head was shown.
+	lastPrefix     []byte // The one that it was in when it had done enough.
 }
 
 func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
 	var listing Listing
-	return runListing(tx, request, &listing, &listing, (*lister).walk)
+	return runListing(tx, request, listArgs{&listing}, &listing, (*lister).walk)
 }
 
 // runListing decodes args, of which listing is a part, and replies with what walk lists.
@@ -187,30 +228,34 @@ func runListing(tx partition.Tx, request partition.Request, args message, listin
 	}
 	binary.BigEndian.PutUint64(l.reply, uint64(TicksOf(tx.RunTime())))
 	if len(next) == 0 || !within.EndsAfter(next) {
-		return buffer.Join(l.reply, []byte{lastEntry, byte(Done)}), nil
+		l.progress, next = Done, nil
+	} else {
+		next = next[l.containerBytes:]
 	}
-	return buffer.Join(append(l.reply, lastEntry, byte(l.progress)), next[l.containerBytes:]), nil
+	l.reply = append(l.reply, lastEntry, byte(l.progress))
+	if l.identifies {
+		l.reply = wire.AppendUint(l.reply, l.identity)
+	}
+	return buffer.Join(l.reply, next), nil
 }
 
 // walk lists rows, and returns the key to go on from, which is empty past the last range.
 func (l *lister) walk(within keys.Interval) (next []byte, err error) {
 	cursor, passed := l.tx.Scan(within), bytes.Clone(within.Start)
-	unknownFrom := within.Start
 	for seen := 0; cursor.Next(); seen++ {
 		key := cursor.Key()
-		if seen == longLookUpRows && l.seeksFirstBlob() {
-			if past := l.tx.PastBarren(key); !bytes.Equal(past, key) {
-				unknownFrom = past
+		if seen == longLookUpRows && l.seeksFirstEntry() {
+			if past := l.tx.PastBarren(l.sought(), key); !bytes.Equal(past, key) {
 				cursor.SkipTo(past)
 				continue
 			}
 		}
 		// Stopping between a head and its stage would list the blob twice.
 		if (seen >= maxListedRows || len(l.reply) > maxListedBytes) && !l.follows(key) {
-			if l.seeksFirstBlob() {
-				l.tx.NoteBarren(keys.Interval{Start: unknownFrom, End: key}, hasNoBlob)
+			if next := l.pauseAt(key, passed, seen); next != nil {
+				l.noteBarren(keys.Interval{Start: within.Start, End: next})
+				return next, nil
 			}
-			return resumeAt(key, passed), nil
 		}
 		if _, row := keys.Split(key); row[0] == versionRow {
 			passed = append(append(passed[:0], key...), 0)
@@ -229,7 +274,9 @@ func (l *lister) walk(within keys.Interval) (next []byte, err error) {
 		if err := l.tx.Reserve(2 * (len(key) + len(properties))); err != nil { // The reply is copied once.
 			return nil, err
 		}
-		if past := l.add(key, snapshot, properties); past != nil {
+		if past := l.add(key, snapshot, properties); l.identifies {
+			return nil, nil
+		} else if past != nil {
 			if !within.EndsAfter(past) || !l.tx.Bounds().EndsAfter(past) {
 				return past, nil
 			}
@@ -239,7 +286,30 @@ func (l *lister) walk(within keys.Interval) (next []byte, err error) {
 			cursor.SkipTo(bytes.Clone(passed))
 		}
 	}
+	if l.identifies && !l.coversPrefix(within) {
+		l.noteBarren(within.Intersect(l.tx.Bounds()))
+	}
 	return l.tx.Bounds().End, cursor.Err()
+}
+
+// coversPrefix reports whether the command has all of the listing's rows before it, so that its snapshot needs no notes.
+func (l *lister) coversPrefix(within keys.Interval) bool {
+	end := l.tx.Bounds().End
+	return (len(end) == 0 || !within.EndsAfter(end)) && bytes.Equal(l.From, keys.AppendEscaped(nil, l.Prefix))
+}
+
+// pauseAt is resumeAt for a command that has done enough. It returns nil if that is to finish
+// the prefix that it is in, for up to as many rows again, since that prefix would otherwise need a search.
+func (l *lister) pauseAt(key, passed []byte, seen int) []byte {
+	prefix := l.prefixAt(key[l.containerBytes:])
+	switch {
+	case prefix != nil && l.lastPrefix != nil && !bytes.Equal(prefix, l.lastPrefix):
+		return keys.AppendEscaped(bytes.Clone(key[:l.containerBytes]), prefix)
+	case prefix == nil || seen >= 2*maxListedRows:
+		return resumeAt(key, passed)
+	}
+	l.lastPrefix = append(l.lastPrefix[:0], prefix...)
+	return nil
 }
 
 // resumeAt returns the place from which to go on, if the row at key is the next to be shown, and no version

@@ -56,7 +56,7 @@ type Store struct {
 	order     []string // Of every key that has been written.
 	rows      map[string]partition.Row
 	blobs     [][]byte // Each is an extent of its own.
-	barren    partition.BarrenSet
+	barren    partition.BarrenSets
 	discarded []keys.Interval
 	work      Work
 }
@@ -105,6 +105,7 @@ func (s *Store) Rewrite(shift time.Duration, rewrite func([]byte, partition.Row,
 		}
 		rows[string(key)] = row
 	}
+	s.barren = nil
 	s.rows, s.order, s.offset = rows, slices.Sorted(maps.Keys(rows)), s.offset-shift
 	return nil
 }
@@ -121,7 +122,7 @@ func (s *Store) Save() (goBack func(within keys.Interval)) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.LeastVersion.Add(1 << 40)
-		s.discarded = nil
+		s.discarded, s.barren = nil, nil
 		for r, earlier := range versions {
 			if r.bounds.Overlaps(within) {
 				r.minVersions = maps.Clone(earlier)
@@ -266,7 +267,7 @@ func (s *Store) run(ctx context.Context, command *partition.Command, request par
 		return nil, err
 	}
 	if command.Name == "ingest.write" || command.Name == "site.apply" { // They bring discarded keys back, so an owner would have them come again after a checkpoint.
-		s.discarded = nil
+		s.discarded, s.barren = nil, nil
 	}
 	s.work.Commands++
 	s.now = s.now.Add(100 * time.Nanosecond)

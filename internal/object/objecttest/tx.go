@@ -83,7 +83,7 @@ func (t *tx) Put(key []byte, row partition.Row) {
 			s.order = slices.Insert(s.order, i, name)
 		}
 		s.rows[name] = row
-		s.barren.Forget([]byte(name))
+		s.barren.NoteWrite([]byte(name), false)
 		s.work.BytesWritten += len(name) + len(row.Value)
 	})
 }
@@ -94,6 +94,7 @@ func (t *tx) Delete(key []byte) {
 	t.writtenBytes += len(key)
 	t.write(func() {
 		delete(t.store.rows, name)
+		t.store.barren.NoteWrite([]byte(name), true)
 		t.store.work.BytesWritten += len(name)
 	})
 }
@@ -119,17 +120,20 @@ func (t *tx) Skew(tenant string) partition.Skew {
 	return partition.SkewOf(t.in.minVersions[partition.SkewScope+tenant])
 }
 
-func (t *tx) PastBarren(key []byte) []byte { return t.store.barren.Past(key, 0) }
+func (t *tx) PastBarren(of partition.Interest, key []byte) []byte {
+	return t.store.barren.Past(of, key, 0)
+}
 
-func (t *tx) NoteBarren(within keys.Interval, check func(partition.Cursor) bool) {
+func (t *tx) NoteBarren(of partition.Interest, within keys.Interval, holds func(keys.Interval) bool) uint64 {
 	work := t.store.work // An owner checks only if there has been a write meanwhile.
-	if !check(t.Scan(within)) {
-		panic("objecttest: an interval is not barren")
+	for _, part := range t.store.barren.Add(of, within) {
+		if !holds(part.Interval) {
+			panic("objecttest: an interval is not barren")
+		}
+		part.Since = 0
 	}
 	t.store.work = work
-	if added := t.store.barren.Add(within); added != nil {
-		added.Since = 0
-	}
+	return t.store.barren.Identity(of, within, 0)
 }
 
 func (t *tx) Discard(within keys.Interval) {
