@@ -80,16 +80,13 @@ func withPair(ctx context.Context, from *admin.Client, toDir, name string, act f
 
 func onPair(use, short, long string, act func(context.Context, site.Pair) error) *cobra.Command {
 	var toDir string
-	var acceptRunTimes bool
 	cmd := onAccounts(use, short, func(cmd *cobra.Command, a accounts, args []string) error {
 		return a.showSite(cmd, args[0], withPair(cmd.Context(), a.client, toDir, args[0], func(ctx context.Context, pair site.Pair) error {
-			pair.AcceptRunTimes = acceptRunTimes
 			return act(ctx, pair)
 		}))
 	})
 	cmd.Long = short + ".\n\n" + long + "\nIf the command is interrupted, run it again."
 	cmd.Flags().StringVar(&toDir, "to", "", "the other cluster's directory")
-	cmd.Flags().BoolVar(&acceptRunTimes, "accept-run-times", false, "go on even if the clusters' run times are over 2 s apart")
 	return require(cmd, "to")
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/test/must"
 )
@@ -38,35 +37,32 @@ func TestTheLastSyncTimePassesNoWriteWhoseEventAPromotionWouldLose(t *testing.T)
 	})
 }
 
-// Before format 8 a waiting event has no copy, so the Last Sync Time must wait for its delivery.
 func TestAnEventThatWasDeliveredLateOutlivesAPromotion(t *testing.T) {
-	for _, version := range []format.Version{format.V7, format.Newest} {
-		withPairAt(t, version, func(p *pair) {
-			ctx, audit := p.Context(), own(p.primary).Queues.NewQueueClient("audit")
-			must.Get(audit.Create(ctx, nil))
-			must.Get(p.From.Accounts.Subscribe(ctx, p.Account, "https://scans.example", account.Subscription{Name: "audit", Container: "scans", Queue: "audit"}))
-			p.link()
-			must.Get(audit.Delete(ctx, nil)) // The event waits.
-			must.Succeed(p, p.put(own(p.primary), "a", nil))
-			written := time.Now()
-			time.Sleep(15 * time.Second)
-			last := must.Get(secondaryName(p.secondary).Blobs.ServiceClient().GetStatistics(ctx, nil)).GeoReplication.LastSyncTime
-			if last.After(written) != (version >= format.V8) {
-				p.Errorf("at format %d the Last Sync Time is %s after the write", version, last.Sub(written))
+	withPair(t, func(p *pair) {
+		ctx, audit := p.Context(), own(p.primary).Queues.NewQueueClient("audit")
+		must.Get(audit.Create(ctx, nil))
+		must.Get(p.From.Accounts.Subscribe(ctx, p.Account, "https://scans.example", account.Subscription{Name: "audit", Container: "scans", Queue: "audit"}))
+		p.link()
+		must.Get(audit.Delete(ctx, nil)) // The event waits.
+		must.Succeed(p, p.put(own(p.primary), "a", nil))
+		written := time.Now()
+		time.Sleep(15 * time.Second)
+		last := must.Get(secondaryName(p.secondary).Blobs.ServiceClient().GetStatistics(ctx, nil)).GeoReplication.LastSyncTime
+		if !last.After(written) {
+			p.Errorf("the Last Sync Time is %s before the write", written.Sub(*last))
+		}
+		must.Get(audit.Create(ctx, nil))
+		p.primary.Await("the event", func() error {
+			if len(must.Get(audit.PeekMessage(ctx, nil)).Messages) == 0 {
+				return errors.New("it has not been delivered")
 			}
-			must.Get(audit.Create(ctx, nil))
-			p.primary.Await("the event", func() error {
-				if len(must.Get(audit.PeekMessage(ctx, nil)).Messages) == 0 {
-					return errors.New("it has not been delivered")
-				}
-				return nil
-			})
-			p.awaitSync()
-			p.cut()
-			must.Succeed(p, p.To.Seize(ctx, p.Account))
-			if len(must.Get(own(p.secondary).Queues.NewQueueClient("audit").PeekMessage(ctx, nil)).Messages) == 0 {
-				p.Errorf("at format %d the event has been lost", version)
-			}
+			return nil
 		})
-	}
+		p.awaitSync()
+		p.cut()
+		must.Succeed(p, p.To.Seize(ctx, p.Account))
+		if len(must.Get(own(p.secondary).Queues.NewQueueClient("audit").PeekMessage(ctx, nil)).Messages) == 0 {
+			p.Error("the event has been lost")
+		}
+	})
 }

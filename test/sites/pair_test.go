@@ -16,7 +16,6 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 
 	"strake/internal/admin"
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/site"
 	"strake/test/cluster"
@@ -31,10 +30,8 @@ type pair struct {
 	primary, secondary *harness.Cluster
 }
 
-func withPair(t *testing.T, test func(*pair)) { withPairAt(t, format.Newest, test) }
-
-func withPairAt(t *testing.T, version format.Version, test func(*pair)) {
-	options := harness.Options{Racks: 3, Format: version}
+func withPair(t *testing.T, test func(*pair)) {
+	options := harness.Options{Racks: 3}
 	harness.Run(t, options, func(t *testing.T, first *harness.Cluster) {
 		p := &pair{T: t, primary: first, secondary: first.StartAnother(options)}
 		siteOf := func(c *harness.Cluster) site.Site {

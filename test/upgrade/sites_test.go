@@ -66,7 +66,7 @@ func TestLinkedSitesAreUpgradedOneAfterTheOther(t *testing.T) {
 		east.JSON(nil, "upgrade", "finalize")
 		write("last")
 		awaitAtWest(secondary)
-		east.JSON(nil, "site", "failover", east.Account, "--to", west.Dir, "--accept-run-times")
+		east.JSON(nil, "site", "failover", east.Account, "--to", west.Dir)
 		awaitAtWest(west.Account)
 	})
 }
@@ -88,7 +88,7 @@ func TestASecondaryIsRaisedBeforeItsPrimary(t *testing.T) {
 		})
 		east.KillAll()
 		east.Launch()
-		east.JSON(nil, "site", "failover", east.Account, "--to", west.Dir, "--accept-run-times")
+		east.JSON(nil, "site", "failover", east.Account, "--to", west.Dir)
 		newCaller(t, west, west.Account, west.Key).wantBody("kept", "GET blob/box/blob")
 	})
 }

@@ -2,15 +2,12 @@ package account
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
-
-	"strake/internal/format"
 )
 
 // This file keeps the histories by which rules tell an entity's age: the cluster's own, and for each account
-// that of the rows which it has from a backup or from its other site. Storing them needs format 8.
+// that of the rows which it has from a backup or from its other site.
 
 const (
 	// calendarRecord names the record that has the cluster's Offsets. No account can have that name.
@@ -68,14 +65,7 @@ func (g Registry) InheritOffsets(ctx context.Context, histories map[string]Offse
 		}
 		_, err = g.change(ctx, name, func(s Snapshot) (record, error) {
 			r, err := g.ownRecord(s, name)
-			if s.Format() >= format.V8 {
-				r.Offsets = r.Offsets.join(history)
-				return r, err
-			}
-			r.RowRules = slices.Clone(r.RowRules)
-			for i, rule := range r.RowRules {
-				r.RowRules[i].Offset = min(rule.Offset, history.leastSince(math.MinInt64))
-			}
+			r.Offsets = r.Offsets.join(history)
 			return r, err
 		})
 	}
@@ -102,7 +92,7 @@ func (w *calendarWatch) review(ctx context.Context, g Registry, s Snapshot) erro
 		w.least = s.Offset()
 	}
 	switch change := s.Offset() - history[len(history)-1].Least; {
-	case change.Abs() <= offsetTolerance || s.Format() < format.V8:
+	case change.Abs() <= offsetTolerance:
 		w.risenAt = time.Time{}
 		return nil
 	case change > 0 && w.risenAt.IsZero():

@@ -11,7 +11,6 @@ func TestEncodedBytes(t *testing.T) {
 		"Link":         Link{},
 		"Removal":      Removal{},
 		"Parting":      Parting{},
-		"LinkFormat8":  LinkFormat8{},
 		"Membership":   Membership{},
 		"Decision":     Decision{},
 		"Grantor":      Grantor{},

@@ -5,11 +5,9 @@ import (
 	"context"
 	"crypto/subtle"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
@@ -17,7 +15,7 @@ import (
 	"strake/internal/partition/keys"
 )
 
-// Link ties an account to the same account at another site. It needs format 7.
+// Link ties an account to the same account at another site.
 type Link struct {
 	Standing partition.Standing `cbor:"Standing"`
 
@@ -36,15 +34,6 @@ type Link struct {
 	// ConfiguredKeys are those in the configuration of the primary's front-ends, until format 9. See NoteConfiguredKeys.
 	ConfiguredKeys [][]byte `cbor:"ConfiguredKeys"`
 
-	// These two outlast the link.
-	Lineage   string   `cbor:"Lineage"`   // It is the same at all sites that have been linked, directly or through others.
-	Outranked [][]byte `cbor:"Outranked"` // The secrets of the latest links that ended with this site's promotion.
-
-	LinkFormat8
-}
-
-// LinkFormat8 is the part of a Link that is dropped as it is stored, until the cluster has format 8.
-type LinkFormat8 struct {
 	SpareSecret []byte   `cbor:"SpareSecret,omitempty"` // It is accepted too, while Secret is being replaced.
 	Ended       bool     `cbor:"Ended,omitempty"`       // The other site has told this one, as its secondary, that the link is over.
 	RevokedKeys []string `cbor:"RevokedKeys,omitempty"` // Those of the certificates of the other site's removed nodes.
@@ -53,6 +42,8 @@ type LinkFormat8 struct {
 	FormerKeys []fingerprint `cbor:"FormerKeys,omitempty"` // Only 0.8.0 uses them.
 
 	// These outlast the link.
+	Lineage     string         `cbor:"Lineage"`   // It is the same at all sites that have been linked, directly or through others.
+	Outranked   [][]byte       `cbor:"Outranked"` // The secrets of the latest links that ended with this site's promotion.
 	Skew        partition.Skew `cbor:"Skew,omitzero"`
 	EndedAt     int64          `cbor:"EndedAt,omitempty"`     // When this site last ended one or was promoted, in Unix nanoseconds by the operator's clock.
 	EndedSecret []byte         `cbor:"EndedSecret,omitempty"` // That link's, or that of a later one in which it was deposed.
@@ -94,7 +85,7 @@ const maxEnded = 8
 
 // Next returns what outlasts the link, with another standing.
 func (l *Link) Next(standing partition.Standing) Link {
-	return Link{Standing: standing, Lineage: l.Lineage, Outranked: l.Outranked, LinkFormat8: LinkFormat8{Skew: l.Skew, EndedAt: l.EndedAt, EndedSecret: l.EndedSecret, Past: l.Past, Partings: l.Partings, WipedIn: l.WipedIn}}
+	return Link{Standing: standing, Lineage: l.Lineage, Outranked: l.Outranked, Skew: l.Skew, EndedAt: l.EndedAt, EndedSecret: l.EndedSecret, Past: l.Past, Partings: l.Partings, WipedIn: l.WipedIn}
 }
 
 // afterDeletion returns what a later account of the same name inherits. That is a copy of nothing, so it has no lineage. The link may be nil.
@@ -102,7 +93,7 @@ func (l *Link) afterDeletion() *Link {
 	if l == nil {
 		return nil
 	}
-	return &Link{Standing: l.Standing, Outranked: l.Outranked, LinkFormat8: LinkFormat8{Skew: l.Skew, Partings: l.Partings, WipedIn: l.WipedIn}}
+	return &Link{Standing: l.Standing, Outranked: l.Outranked, Skew: l.Skew, Partings: l.Partings, WipedIn: l.WipedIn}
 }
 
 // Part has the other site told that the link ends in a term.
@@ -199,12 +190,7 @@ func (g Registry) ChangeLink(ctx context.Context, name string, edit func(*Link) 
 		}
 		link = r.link()
 		r.Link = &link
-		// The rows' owner may have yet to hear of the format that the link already has.
-		hasFormat8 := s.Format() >= format.V8 || !reflect.ValueOf(link.LinkFormat8).IsZero()
 		err = edit(&link)
-		if !hasFormat8 {
-			link.LinkFormat8 = LinkFormat8{}
-		}
 		if link.Standing.Role.TakesWrites() { // The other site dates no more of its rows.
 			r.Offsets = r.Offsets.endedAt(s.runTimeOf(r))
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // Outbox entries are not replicated. So a primary copies those that wait in a subscription's spool to ordinary rows, which are. A
-// site that is promoted without its primary turns its copies into entries again, and so does a restore. All this needs format 8.
+// site that is promoted without its primary turns its copies into entries again, and so does a restore.
 
 const copiesPerCommand = 1024
 

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
@@ -22,10 +21,9 @@ const (
 )
 
 // FeedCloser ends each feed's newest segment once its hour is over. Some readers take only the segments that have
-// ended, and so would never get a quiet account's last changes. The leading coordinator runs one, from format 8 on.
+// ended, and so would never get a quiet account's last changes. The leading coordinator runs one.
 type FeedCloser struct {
 	Executor partition.Executor
-	Format   *format.Gate // Nil for the newest.
 	Log      *slog.Logger
 }
 
@@ -34,9 +32,6 @@ func (c FeedCloser) Run(ctx context.Context) {
 	var known account.Snapshot
 	containers := catalog.New(catalog.Containers, c.Executor)
 	for wait.Sleep(ctx, closeInterval) == nil {
-		if !c.Format.AtLeast(format.V8) {
-			continue
-		}
 		loading, cancel := context.WithTimeout(ctx, closeInterval)
 		fresh, err := account.Load(loading, c.Executor, known)
 		cancel()

@@ -1,7 +1,7 @@
 // Package halt stops an account's renames and deliveries of events until a backup has its snapshots.
 //
 // A halt is in the log of each range, and does not lapse. Its record says who has claimed the work of taking the snapshots.
-// Anyone may take over a claim that is not renewed, and leave the result for the backup, which may have stalled. All this needs format 8.
+// Anyone may take over a claim that is not renewed, and leave the result for the backup, which may have stalled.
 //
 // Invariants:
 //  1. Each of an account's halts has a greater number than the last, and begins after that has ended.

@@ -113,7 +113,7 @@ func (c Client) Put(ctx context.Context, name Name, text []byte, delay, timeToLi
 	return oneMessage(c.run(ctx, put, name, appendDuration(appendDuration(args[:0], delay), timeToLive), text))
 }
 
-// Deliver adds all of some messages, in order, or none. They never expire. It needs format 7.
+// Deliver adds all of some messages, in order, or none. They never expire.
 func (c Client) Deliver(ctx context.Context, name Name, texts [][]byte) error {
 	var body []byte
 	for _, text := range texts {

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
@@ -84,19 +83,4 @@ func TestAReceiveDeliversWhatItHasHiddenThoughItsNextStepFails(t *testing.T) {
 	if all := must(c.Peek(t.Context(), got, jobs, 32)); len(got) == 0 || len(got) == len(want) || !slices.Equal(textsOf(all), want) {
 		t.Errorf("it got %d messages, which makes %v with the rest; want %v", len(got), textsOf(all), want)
 	}
-}
-
-func TestAPeekSendsNothingNewBeforeFormat8(t *testing.T) {
-	store, c := newQueue(t)
-	store.Format = format.NewGate(format.V7)
-	scatter(t, c, 0)
-	store.Advance(time.Minute)
-	store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
-		reply, err := run()
-		if command != peek && command != sweep || reply[0] > 1 {
-			t.Errorf("%s is answered with %d", command.Name, reply[0])
-		}
-		return reply, err
-	}
-	must(c.Peek(t.Context(), nil, jobs, 32))
 }

@@ -32,7 +32,7 @@ var ErrSettingsDiffer = &partition.Refusal{Code: "SettingsDiffer"}
 
 var importSettings = command(0x96, "queue.import-settings", partition.Writes, runImportSettings)
 
-// ImportSettings takes a step in one incarnation of a queue. It needs format 8.
+// ImportSettings takes a step in one incarnation of a queue.
 func (c Client) ImportSettings(ctx context.Context, name Name, incarnation uint64, step ImportStep, p Properties) error {
 	_, err := c.run(ctx, importSettings, name, p.append(wire.AppendUint([]byte{byte(step)}, incarnation)), nil)
 	return err

@@ -27,7 +27,7 @@ func (q *queue) leapAfterLoss() {
 	}
 }
 
-// Leap keeps all of an account's queues from giving out the IDs of messages that a promotion has lost. It needs format 8.
+// Leap keeps all of an account's queues from giving out the IDs of messages that a promotion has lost.
 func (c Client) Leap(ctx context.Context, account string) error {
 	const queuesPerPage, queuesAtOnce = 5000, 64
 	for from, more := "", true; more; more = from != "" {

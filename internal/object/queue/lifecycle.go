@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"strake/internal/base"
-	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -43,10 +42,7 @@ func (p Properties) row() []byte {
 }
 
 func (p *Properties) setAccess(tx partition.Tx, rules access.Rules) {
-	p.Access = rules
-	if tx.Format().AtLeast(format.V8) {
-		p.accessSetAt = base.TicksOf(tx.Now())
-	}
+	p.Access, p.accessSetAt = rules, base.TicksOf(tx.Now())
 }
 
 func (p Properties) append(b []byte) []byte { return p.Access.Append(wire.AppendBytes(b, p.Metadata)) }

@@ -38,7 +38,6 @@ type Message struct {
 const deliveryBytes = 80
 
 // offsetFollows is set in a delivery's time of insertion if the calendar's offset from run time follows its times.
-// A delivery without an offset is as in format 6.
 const offsetFollows = ticks(1) << 62
 
 // appendDelivery adds a message to a reply, with the receipt for h.

@@ -12,7 +12,7 @@ import (
 )
 
 // A peek that has been cut short clears away what was in its way, so that the next need not pass it again. It cannot do
-// that at a secondary, or behind a visible message. From format 8 it then goes through the queue by commands that only read.
+// that at a secondary, or behind a visible message. It then goes through the queue by commands that only read.
 
 var peekFrom = delivering(command(0xcc, "queue.peek-from", partition.Reads, runPeekFrom))
 

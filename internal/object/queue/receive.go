@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -201,14 +200,14 @@ type searchEnd byte
 const (
 	complete            searchEnd = 0
 	cutShort            searchEnd = 1
-	cutShortButReadable searchEnd = 2 // It is a peek, and the cluster has peekFrom.
+	cutShortButReadable searchEnd = 2 // It is a peek, which peekFrom can go on with.
 )
 
 func (s *search) end() searchEnd {
 	switch {
 	case !s.cutShort():
 		return complete
-	case !s.consume && s.tx.Format().AtLeast(format.V8):
+	case !s.consume:
 		return cutShortButReadable
 	}
 	return cutShort

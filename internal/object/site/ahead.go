@@ -11,7 +11,7 @@ import (
 	"strake/internal/wire"
 )
 
-// A range's stamps stay ahead after its calendar has been set back. From format 8 the secondary takes them, if the primary's calendar
+// A range's stamps stay ahead after its calendar has been set back. The secondary takes them, if the primary's calendar
 // is not ahead too. Each of its ranges keeps the latest as a minimum version, and passes that when the site is promoted. Doing so
 // sooner would misdate the writes of other accounts.
 
@@ -41,7 +41,7 @@ func checkIsPast(ctx context.Context, executor partition.Executor, account strin
 	return err
 }
 
-// LatestDate returns a time that no row of the account is dated after, whichever site wrote it. It needs format 8.
+// LatestDate returns a time that no row of the account is dated after, whichever site wrote it.
 func LatestDate(ctx context.Context, executor partition.Executor, account string) (time.Time, error) {
 	var latest atomic.Uint64
 	err := walk(ctx, executor, account, func(ctx context.Context, left keys.Interval) ([]byte, error) {
@@ -64,7 +64,7 @@ func runPassStamps(tx partition.Tx, request partition.Request) ([]byte, error) {
 	return append([]byte(nil), tx.Bounds().End...), nil
 }
 
-// passStamps comes after the ranges have stopped applying replicas, so that ETags neither go back nor repeat. It needs format 8.
+// passStamps comes after the ranges have stopped applying replicas, so that ETags neither go back nor repeat.
 func passStamps(ctx context.Context, executor partition.Executor, account string) error {
 	return walk(ctx, executor, account, func(ctx context.Context, left keys.Interval) ([]byte, error) {
 		return executor.Execute(ctx, passStampsCommand, partition.Request{Key: left.Start, Args: []byte(account)})

@@ -48,7 +48,7 @@ func change(stamp base.Ticks, value string) item {
 
 func (s secondary) receive(items ...item) error {
 	receiver := Receiver{Accounts: account.Registry{Executor: s.Store}, Reload: func() (*account.Link, error) { return &s.link, nil }}
-	return receiver.Receive(s.Context(), name, &s.link, s.link.Secret, appendItems(newMessage(itemsMessage, s.link), items))
+	return receiver.Receive(s.Context(), name, &s.link, s.link.Secret, appendItems(new(Courier).newDataMessage(itemsMessage, s.link), items))
 }
 
 func (s secondary) expect(want string, after ...item) {

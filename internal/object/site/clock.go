@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -103,7 +102,7 @@ func (c clockTold) isRecent() bool {
 // tellClock comes before a server's first shipments, so that no timer from after an outage arrives before the secondary knows
 // how much of that was counted. It comes before each Progress too, so that the Last Sync Time covers it.
 func (s *Shipper) tellClock(ctx context.Context, name string, link account.Link, shipments []shipment) error {
-	if len(shipments) == 0 || !s.courier.format.AtLeast(format.V8) {
+	if len(shipments) == 0 {
 		return nil
 	}
 	progress := keys.Boundary(progressKey(name))
@@ -125,19 +124,9 @@ func (s *Shipper) tellClock(ctx context.Context, name string, link account.Link,
 
 // copyClock is tellClock for a planned failover, in case the last reading was held up by the backlog.
 func (p Pair) copyClock(ctx context.Context, term uint32) error {
-	p.AcceptRunTimes = true
-	first, second, err := p.loadBoth(ctx)
-	if err != nil || !shareClock(first, second) {
-		return err
-	}
 	reading, err := p.From.Accounts.Executor.Execute(ctx, readClockCommand, partition.Request{Key: progressKey(p.Account)})
 	if err != nil {
 		return err
 	}
 	return followClock(ctx, p.To.Accounts, p.Account, term, reading)
-}
-
-// shareClock reports whether both sites have the format that this file needs.
-func shareClock(first, second account.Snapshot) bool {
-	return min(first.Format(), second.Format()) >= format.V8
 }

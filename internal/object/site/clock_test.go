@@ -25,7 +25,7 @@ func expectNoRangeAheadAfter(t *testing.T, outage time.Duration) {
 			return run()
 		}
 		reading := wire.AppendInt(nil, w.rows[1].RunTime().Add(outage).UnixNano())
-		must.Succeed(w, w.keeper(0).post(ctx, append(newMessage(clockMessage, *w.link(0)), reading...)))
+		must.Succeed(w, w.keeper(0).post(ctx, append(w.keeper(0).Courier.newDataMessage(clockMessage, *w.link(0)), reading...)))
 		if ahead := w.link(1).Skew.By + lead - outage; ahead > 0 || ahead < -maxClockLag {
 			w.Errorf("the busiest range is %s ahead of the primary", ahead)
 		}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"strake/internal/base"
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/events"
@@ -109,10 +108,9 @@ func (p Pair) checkCanFailOver(ctx context.Context) error {
 }
 
 // promote first has every range stop applying the replicas of the last term.
-func (s Site) promote(ctx context.Context, name string, link account.Link, term uint32, role partition.Role) error {
-	accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
+func (s Site) promote(ctx context.Context, name string, link account.Link, term uint32, role partition.Role) (err error) {
 	var lead time.Duration
-	if err == nil && role == partition.Alone && accounts.Format() >= format.V8 {
+	if role == partition.Alone {
 		lead, err = Lead(ctx, s.Accounts.Executor, name)
 	}
 	if err != nil {
@@ -132,15 +130,11 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 	if err != nil {
 		return err
 	}
-	accounts, err = account.Load(ctx, s.Accounts.Executor, accounts)
-	if err == nil && accounts.Format() >= format.V8 {
-		err = passStamps(ctx, s.Accounts.Executor, name)
-	}
-	if err != nil {
+	if err := passStamps(ctx, s.Accounts.Executor, name); err != nil {
 		return err
 	}
 	if role == partition.Alone {
-		if err := s.allowForLoss(ctx, name, link.Standing, accounts.Format()); err != nil {
+		if err := s.allowForLoss(ctx, name, link.Standing); err != nil {
 			return err
 		}
 		if err := s.confirmAccess(ctx, name, link); err != nil {
@@ -170,13 +164,13 @@ func (s Site) confirmAccess(ctx context.Context, name string, link account.Link)
 }
 
 // allowForLoss mends what spans partition keys, each of which may have lost more or less of its history.
-func (s Site) allowForLoss(ctx context.Context, name string, standing partition.Standing, version format.Version) error {
+func (s Site) allowForLoss(ctx context.Context, name string, standing partition.Standing) error {
 	executor := s.Accounts.Executor
 	err := cmp.Or(catalog.New(catalog.Containers, executor).Leap(ctx, name), catalog.New(catalog.Tables, executor).Leap(ctx, name))
 	for left := catalog.Containers.EntryKeys(name); err == nil && !isOver(left); {
 		left.Start, err = visitRows(ctx, executor, left, distrustIndexesCommand, nil)
 	}
-	if err != nil || version < format.V8 {
+	if err != nil {
 		return err
 	}
 	return cmp.Or(queue.Client{Executor: executor}.Leap(ctx, name), events.TakeCopies(ctx, executor, name, standing), takeRenameCopies(ctx, executor, name))

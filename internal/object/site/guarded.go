@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
@@ -15,9 +14,6 @@ import (
 // noteProtection comes before items are applied. A container's entry crosses the link apart from its blobs, so a
 // promotion may find a hold in a container whose entry does not yet keep it from being deleted.
 func (v Receiver) noteProtection(ctx context.Context, items []item) error {
-	if !v.Format.AtLeast(format.V8) {
-		return nil
-	}
 	var noted [][]byte
 	for _, i := range items {
 		isNoted := func(prefix []byte) bool { return bytes.HasPrefix(i.Key, prefix) }

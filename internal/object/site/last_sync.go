@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"strake/internal/base"
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/object/events"
-	"strake/internal/partition"
 )
 
 // The Last Sync Time is a reading of the primary's calendar, from before a watermark that has since been passed. No stamp would do,
@@ -86,15 +84,11 @@ func (k *keeper) followEvents(ctx context.Context) (arrived base.Ticks, err erro
 	if err != nil {
 		return k.synced.spools.passed, err
 	}
-	awaited, copied := slices.DeleteFunc(events.Channels(), func(c partition.Channel) bool { return c == blob.ChangeChannel }), true
-	if k.known.Format() >= format.V8 {
-		awaited = []partition.Channel{events.FeedChannel}
-		copied, err = k.copySpools(ctx)
-	}
+	copied, err := k.copySpools(ctx)
 	if !copied {
 		return k.synced.spools.passed, err
 	}
-	spools, err := takeWatermark(ctx, k.Executor, k.name, awaited...)
+	spools, err := takeWatermark(ctx, k.Executor, k.name, events.FeedChannel)
 	if err == nil {
 		k.synced.spools.advance(k.synced.changes.advance(present, changes), spools)
 	}

@@ -21,7 +21,7 @@ func runReadLead(tx partition.Tx, _ partition.Request) ([]byte, error) {
 	return append(wire.AppendUint(nil, uint64(partition.Lead(tx))), tx.Bounds().End...), nil
 }
 
-// Lead returns the greatest partition.Lead of an account's ranges, or zero if that is too small to matter. It needs format 8.
+// Lead returns the greatest partition.Lead of an account's ranges, or zero if that is too small to matter.
 func Lead(ctx context.Context, executor partition.Executor, account string) (time.Duration, error) {
 	var most atomic.Uint64
 	err := walk(ctx, executor, account, func(ctx context.Context, left keys.Interval) ([]byte, error) {
@@ -37,11 +37,6 @@ func Lead(ctx context.Context, executor partition.Executor, account string) (tim
 
 // checkNoLead keeps a failover from moving timers, since one skew cannot suit ranges whose run times differ.
 func (p Pair) checkNoLead(ctx context.Context) error {
-	p.AcceptRunTimes = true
-	first, second, err := p.loadBoth(ctx)
-	if err != nil || !shareClock(first, second) {
-		return err
-	}
 	for _, s := range []Site{p.From, p.To} {
 		if lead, err := Lead(ctx, s.Accounts.Executor, p.Account); err != nil {
 			return err

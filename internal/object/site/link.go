@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
@@ -93,22 +92,18 @@ func (p Pair) checkCanLink(ctx context.Context, from, to account.Link, discard b
 
 // checkCanWipe fails with account.ErrNotEmpty if the second site holds anything that may not be deleted.
 func (p Pair) checkCanWipe(ctx context.Context, from, to account.Link, discard bool) error {
-	second, err := account.Load(ctx, p.To.Accounts.Executor, account.Snapshot{})
-	if err != nil {
-		return err
-	}
 	var objection string
 	switch {
 	case to.Lineage == "" || to.Lineage != from.Lineage: // What it holds may be the only copy, and under retention.
 		objection = "that site has never been linked with the first"
-	case !isCopyFor(to, second.Format(), from) && !p.DiscardPrimary:
+	case !isCopyFor(to, from) && !p.DiscardPrimary:
 		objection = "that site may have been the primary last, so --discard does not delete it; if the two are the right way round, give --discard-primary"
 	case !discard:
 		objection = "give --discard to delete all that"
 	default:
 		return nil
 	}
-	err = p.To.Accounts.CheckAccountIsEmpty(ctx, p.Account)
+	err := p.To.Accounts.CheckAccountIsEmpty(ctx, p.Account)
 	if errors.Is(err, account.ErrNotEmpty) {
 		return fmt.Errorf("at the second site, %w; %s", err, objection)
 	}
@@ -138,9 +133,9 @@ func (s Site) checkNoRestore(ctx context.Context, name string) error {
 	return nil
 }
 
-// isCopyFor reports whether a site, which has the given format, is known to hold no later state of the account than the other of its lineage.
+// isCopyFor reports whether a site is known to hold no later state of the account than the other of its lineage.
 // One that has taken writes is so only by how its last link ended, and only for the other site of that link.
-func isCopyFor(l account.Link, version format.Version, other account.Link) bool {
+func isCopyFor(l, other account.Link) bool {
 	otherEndedIt := pastOf(other) == account.WasPrimary && len(l.EndedSecret) > 0 && bytes.Equal(l.EndedSecret, other.EndedSecret)
 	switch state, past := l.State(), pastOf(l); {
 	case state.IsCopy():
@@ -154,7 +149,7 @@ func isCopyFor(l account.Link, version format.Version, other account.Link) bool 
 	case past == account.WasDeposed:
 		return other.Outranks(l.EndedSecret) || otherEndedIt
 	}
-	return otherEndedIt || version < format.V8 // That keeps no past.
+	return otherEndedIt
 }
 
 // claim shuts clients out of the second site. It then repeats the checks that a client, or a link in the other direction, may have overtaken.
@@ -197,11 +192,10 @@ func (p Pair) makeSecondary(ctx context.Context, from, to account.Link) (account
 		l.Standing, l.Deposed, l.Lineage, l.LeastVersion = l.Standing.Then(partition.Secondary), false, from.Lineage, least
 		p.From.introduce(l)
 	})
-	accounts, loadErr := account.Load(ctx, p.To.Accounts.Executor, account.Snapshot{})
-	if err := cmp.Or(err, loadErr); err != nil {
+	if err != nil {
 		return to, err
 	}
-	return to, cmp.Or(p.copyAccount(ctx, to), watchForDivergence(ctx, p.To.Accounts.Executor, accounts.Format(), p.Account, to))
+	return to, cmp.Or(p.copyAccount(ctx, to), watchForDivergence(ctx, p.To.Accounts.Executor, p.Account, to))
 }
 
 // wipe deletes the account's rows in a new term, and leaves the site Wiping.
@@ -250,15 +244,10 @@ func (s Site) checkHasNotDiverged(ctx context.Context, name string, link account
 	return err
 }
 
-// replaceSecret does nothing until both sites have format 8. After every step, each site accepts the secret that the other shows.
+// replaceSecret goes in steps, after each of which each site accepts the secret that the other shows.
 func (p Pair) replaceSecret(ctx context.Context, from, to account.Link) error {
-	p.AcceptRunTimes = true
-	first, second, err := p.loadBoth(ctx)
-	if err != nil || min(first.Format(), second.Format()) < format.V8 {
-		return err
-	}
 	old, fresh := from.Secret, []byte(rand.Text())
-	to, err = p.To.change(ctx, p.Account, to, func(l *account.Link) { l.Secret, l.SpareSecret = old, fresh })
+	to, err := p.To.change(ctx, p.Account, to, func(l *account.Link) { l.Secret, l.SpareSecret = old, fresh })
 	if err == nil {
 		from, err = p.From.change(ctx, p.Account, from, func(l *account.Link) { l.Secret, l.SpareSecret = fresh, old })
 	}

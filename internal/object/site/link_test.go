@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,9 +23,6 @@ import (
 
 func TestANewAccountIsNoCopyOfADeletedOne(t *testing.T) {
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
-		for _, rows := range w.rows {
-			rows.Format = format.NewGate(format.V7)
-		}
 		west := w.sites[1]
 		must.Succeed(w, errors.Join(w.sites[0].Unlink(ctx, acme), west.Seize(ctx, acme), west.Unlink(ctx, acme)))
 		must.Succeed(w, queue.Client{Executor: w.rows[1]}.Delete(ctx, jobs))
@@ -131,7 +127,7 @@ func TestARepeatedLinkReplacesTheSecret(t *testing.T) {
 		// This front-end still has the old link.
 		receiver := Receiver{Accounts: w.sites[1].Accounts, Reload: func() (*account.Link, error) { return w.link(1), nil }}
 		change := item{Entry: partition.Entry{Key: partition.AppendEntryRow([]byte("acme/queue/jobs"), partition.ReplicaChannel, 1), Value: new(partition.Replica).AppendTo(nil)}}
-		for _, message := range [][]byte{appendItems(newMessage(itemsMessage, *old), []item{change}), newMessage(accountMessage, *old), newMessage(partingMessage, *old)} {
+		for _, message := range [][]byte{appendItems(new(Courier).newDataMessage(itemsMessage, *old), []item{change}), newMessage(accountMessage, *old), newMessage(partingMessage, *old)} {
 			w.expectRefusal(receiver.Receive(ctx, acme, old, old.Secret, message), ErrNoSuchLink.Code)
 		}
 	})
@@ -140,17 +136,33 @@ func TestARepeatedLinkReplacesTheSecret(t *testing.T) {
 func TestASiteTakesNothingOfALaterFormatThanItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, w := t.Context(), newTwoSites(t)
-		w.rows[0].Format, w.rows[1].Format = format.NewGate(format.V7), format.NewGate(format.V7)
+		w.rows[0].Format, w.rows[1].Format = format.NewGate(format.V8), format.NewGate(format.V8)
 		must.Succeed(w, errors.Join(w.pair(0).Link(ctx, false), w.endSeed(0)))
 		w.rows[1].Format = nil
 		must.Succeed(w, w.keeper(0).sendAccount(ctx))
 		w.expectRefusal(w.pair(0).FailOver(ctx), "finalize")
 
-		w.rows[0].Format, w.rows[1].Format = nil, format.NewGate(format.V7)
+		w.rows[0].Format, w.rows[1].Format = nil, format.NewGate(format.V8)
 		w.expectRefusal(w.keeper(0).sendAccount(ctx), errFormatBehind.Code)
 		must.Succeed(w, w.sites[1].Seize(ctx, acme))
-		if w.meet(0); w.state(0) != account.Deposed || !reflect.ValueOf(w.link(1).LinkFormat8).IsZero() {
-			w.Errorf("the first site is %s, and the second has stored %+v", w.state(0), w.link(1).LinkFormat8)
+		if w.meet(0); w.state(0) != account.Deposed {
+			w.Errorf("the first site is %s", w.state(0))
+		}
+	})
+}
+
+// Such a site sends its messages without its format.
+func TestASiteBelowFormat8IsRefusedButLearnsOfAPromotion(t *testing.T) {
+	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+		change := item{Entry: partition.Entry{Key: partition.AppendEntryRow([]byte(acme+"/queue/a"), partition.ReplicaChannel, 1)}}
+		old, courier := *w.link(0), w.keeper(0).Courier
+		messages := [][]byte{appendItems(newMessage(itemsMessage, old), []item{change}), newMessage(accountMessage, old)}
+		for _, message := range messages {
+			w.expectRefusal(courier.post(ctx, old, message), errSenderTooOld.Code)
+		}
+		must.Succeed(w, w.sites[1].Seize(ctx, acme))
+		for _, message := range messages {
+			w.expectRefusal(courier.post(ctx, old, message), ErrSuperseded.Code)
 		}
 	})
 }
@@ -311,12 +323,14 @@ func TestDiscardSparesASiteWhoseLastLinkWasWithAThird(t *testing.T) {
 }
 
 func TestDiscardSparesASiteThatWasUnlinkedBeforeFormat8(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, w := t.Context(), newTwoSites(t)
-		w.rows[0].Format, w.rows[1].Format = format.NewGate(format.V7), format.NewGate(format.V7)
-		must.Succeed(w, errors.Join(w.pair(0).Link(ctx, false), w.endSeed(0), w.sites[0].Unlink(ctx, acme), w.sites[1].Seize(ctx, acme)))
-		must.Succeed(w, w.pair(1).checkCanWipe(ctx, *w.link(1), *w.link(0), true))
-		w.rows[0].Format, w.rows[1].Format = nil, nil
+	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+		must.Succeed(w, errors.Join(w.sites[0].Unlink(ctx, acme), w.sites[1].Seize(ctx, acme)))
+		for _, s := range w.sites {
+			must.Get(s.Accounts.ChangeLink(ctx, acme, func(l *account.Link) error {
+				l.EndedAt, l.EndedSecret, l.Past, l.Partings = 0, nil, 0, nil // Format 7 stored none of these.
+				return nil
+			}))
+		}
 		w.expectRefusal(w.pair(1).Link(ctx, true), "--discard-primary")
 	})
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
@@ -98,12 +97,12 @@ func (k *keeper) step(ctx context.Context) error {
 		if err := k.link.PutInForce(ctx, k.Executor, k.name); err != nil {
 			return err
 		}
-		if standing.Role == partition.Alone && k.hasEvents() && k.known.Format() >= format.V8 {
+		if standing.Role == partition.Alone && k.hasEvents() {
 			if err := events.TakeCopies(ctx, k.Executor, k.name, standing); err != nil {
 				return err
 			}
 		}
-		if standing.Role == partition.Alone && k.known.Format() >= format.V8 {
+		if standing.Role == partition.Alone {
 			if err := k.discardRenameCopies(ctx); err != nil {
 				return err
 			}
@@ -128,7 +127,7 @@ func (k *keeper) playRole(ctx context.Context) error {
 	case k.inForce.Role == partition.Secondary && time.Since(k.markedAt) > markInterval:
 		k.markedAt = time.Now()
 		progress, err := ReadProgress(ctx, k.Executor, k.name, k.inForce.Term)
-		if err := cmp.Or(err, watchForDivergence(ctx, k.Executor, k.known.Format(), k.name, k.link)); err != nil {
+		if err := cmp.Or(err, watchForDivergence(ctx, k.Executor, k.name, k.link)); err != nil {
 			return err
 		}
 		return catalog.RaiseMinVersion(ctx, k.Executor, unsynced(k.name, k.inForce.Term, progress.LastSync+1), access.AccountKeys(k.name))
@@ -188,10 +187,7 @@ func (k *keeper) sendAccount(ctx context.Context) error {
 	} else if err := k.known.CheckOpen(k.name); err != nil { // The other site's keys and grants may be later than these.
 		return err
 	}
-	update := accountUpdate{Account: k.known.Shared(k.name), Version: k.known.Version, Seeding: k.link.Seeding}
-	if k.known.Format() >= format.V8 {
-		update.LastSync = k.synced.proposed
-	}
+	update := accountUpdate{Account: k.known.Shared(k.name), Version: k.known.Version, Seeding: k.link.Seeding, LastSync: k.synced.proposed}
 	return errors.Join(k.post(ctx, append(k.Courier.newDataMessage(accountMessage, k.link), wire.Marshal(update)...)), keysErr)
 }
 

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"strake/internal/base"
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/wire"
@@ -15,9 +14,7 @@ import (
 const (
 	itemsMessage   = 1 // With no items, it only asks whether its sender has been superseded.
 	accountMessage = 2
-
-	// These are sent from format 8 on. The releases before that refuse them.
-	formatMessage  = 3  // The sender's format, and the kind and the content of one of the above. A site with a lower format refuses it.
+	formatMessage  = 3  // The sender's format, and the kind and the content of a message that the other site will store. A site with a lower format refuses it.
 	partingMessage = 4  // Whether the link has ended with the sender's promotion.
 	removalMessage = 5  // An account.Removal.
 	clockMessage   = 9  // The account's run time at the primary.
@@ -35,6 +32,8 @@ var (
 	ErrNoSuchLink = &partition.Refusal{Code: "AuthenticationFailed", Detail: "The account has no link with that secret."}
 
 	errFormatBehind = &partition.Refusal{Code: "FormatBehind", Detail: "This site has an earlier format than the other. Upgrade it, and run strake upgrade finalize."}
+
+	errSenderTooOld = &partition.Refusal{Code: "FormatTooOld", Detail: "The sender's format is below 8. Upgrade it too. Its changes wait until then."}
 )
 
 const (
@@ -64,8 +63,5 @@ func newMessage(kind byte, link account.Link) []byte {
 
 // newDataMessage is newMessage for what the other site will store. One that would misread it, or drop part of it, refuses it.
 func (c *Courier) newDataMessage(kind byte, link account.Link) []byte {
-	if !c.format.AtLeast(format.V8) {
-		return newMessage(kind, link)
-	}
 	return append(newMessage(formatMessage, link), byte(c.format.Version()), kind)
 }

@@ -19,7 +19,7 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 
-	// Rows hold the ends of leases and retention periods as run times, so the sites must agree on those. From format 8, clock.go sees to that.
+	// maxRunTimeApart covers how far a secondary may be behind its primary once it has been promoted. See clock.go.
 	maxRunTimeApart = 2 * time.Second
 )
 
@@ -43,9 +43,6 @@ type Pair struct {
 	Account  string
 	From, To Site // The primary, and the secondary.
 
-	// AcceptRunTimes goes on even if the sites' run times are far apart.
-	AcceptRunTimes bool
-
 	// DiscardPrimary lets a link discard the second site even if that was the primary last.
 	DiscardPrimary bool
 }
@@ -55,6 +52,9 @@ func (s Site) link(ctx context.Context, name string) (account.Link, error) {
 		return account.Link{}, err
 	}
 	accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
+	if err == nil && accounts.Format() < format.V8 {
+		err = errors.New("one of the sites has a format below 8; upgrade it first")
+	}
 	return accounts.LinkOf(name), err
 }
 
@@ -99,16 +99,10 @@ func (s Site) enforce(ctx context.Context, name string, link account.Link) error
 	return err
 }
 
-// loadBoth reads both sites' accounts, and compares their run times.
 func (p Pair) loadBoth(ctx context.Context) (first, second account.Snapshot, err error) {
-	began := time.Now()
 	first, firstErr := account.Load(ctx, p.From.Accounts.Executor, account.Snapshot{})
 	second, secondErr := account.Load(ctx, p.To.Accounts.Executor, account.Snapshot{})
-	err = cmp.Or(firstErr, secondErr, first.CheckOpen(p.Account))
-	if apart := first.RunTime().Sub(second.RunTime()).Abs() - time.Since(began); err == nil && apart > maxRunTimeApart && !p.AcceptRunTimes && !shareClock(first, second) {
-		err = fmt.Errorf("the sites' run times are %s apart, so a failover moves the ends of leases, messages and soft deletes by that much; finalize the upgrade of both, or give --accept-run-times to go on", apart.Round(time.Second))
-	}
-	return first, second, err
+	return first, second, cmp.Or(firstErr, secondErr, first.CheckOpen(p.Account))
 }
 
 // checkFormats refuses a secondary that could take nothing from its primary.

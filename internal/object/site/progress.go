@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"strake/internal/base"
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -19,7 +18,7 @@ type Progress struct {
 	// LastSync is the Last Sync Time. It is zero until the secondary has been seeded.
 	LastSync base.Ticks `cbor:"LastSync"`
 
-	// AcceptedAt is a run time of the account by which both sites' calendars had reached LastSync. It needs format 8.
+	// AcceptedAt is a run time of the account by which both sites' calendars had reached LastSync.
 	AcceptedAt base.Ticks `cbor:"AcceptedAt,omitempty"`
 
 	// Unseeded are the keys whose rows are yet to be put in the outbox. Once there are none, no such entry is later than SeededAt.
@@ -54,7 +53,7 @@ func runWriteProgress(tx partition.Tx, request partition.Request) ([]byte, error
 	next, err := parseProgress(request.Body, term)
 	if present, _ := tx.Present(); next.Term == term && old.yieldsTo(next.LastSync, present) {
 		next.AcceptedAt = old.AcceptedAt
-		if next.LastSync != old.LastSync && tx.Format().AtLeast(format.V8) {
+		if next.LastSync != old.LastSync {
 			next.AcceptedAt = base.TicksOf(tx.RunTime())
 		}
 		tx.Put(request.Key, partition.Row{Value: wire.Marshal(next)})

@@ -3,7 +3,6 @@ package site
 import (
 	"context"
 
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
@@ -23,15 +22,15 @@ func KeepLinks(ctx context.Context, executor partition.Executor, before, after u
 			})
 		}
 		if err == nil {
-			err = watchForDivergence(ctx, executor, accounts.Format(), name, link)
+			err = watchForDivergence(ctx, executor, name, link)
 		}
 	}
 	return err
 }
 
 // watchForDivergence has the owner of a secondary's first key report any loss that comes after the link was made.
-func watchForDivergence(ctx context.Context, executor partition.Executor, version format.Version, name string, link account.Link) error {
-	if version < format.V8 || link.Standing.Role != partition.Secondary {
+func watchForDivergence(ctx context.Context, executor partition.Executor, name string, link account.Link) error {
+	if link.Standing.Role != partition.Secondary {
 		return nil
 	}
 	from := partition.Guard{Scope: partition.DivergenceScope + name, Version: link.LeastVersion + 1}

@@ -34,7 +34,7 @@ type Receiver struct {
 // Receive takes a message whose sender has shown a secret of the link, which may be an old copy. It is safe to repeat.
 func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, secret, message []byte) (err error) {
 	r := wire.NewReader(message)
-	kind, term, needs := r.Byte(), uint32(r.Uint()), format.V7
+	kind, term, needs := r.Byte(), uint32(r.Uint()), format.Version(0)
 	if kind == formatMessage {
 		needs, kind = format.Version(r.Byte()), r.Byte()
 	}
@@ -55,7 +55,11 @@ func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, 
 			return v.dropRemoved(ctx, name, *link, content)
 		case link.Standing.Term > term && link.Standing.Role != partition.Secondary:
 			return ErrSuperseded
-		case needs > format.V7 && !v.Format.AtLeast(needs):
+		case kind == itemsMessage && len(content) == 0:
+			return nil
+		case needs < format.V8:
+			return errSenderTooOld
+		case !v.Format.AtLeast(needs):
 			return errFormatBehind
 		case kind == itemsMessage:
 			return v.takeItems(ctx, name, *link, term, date, content)
@@ -79,7 +83,7 @@ func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, 
 
 func (v Receiver) takeItems(ctx context.Context, name string, link account.Link, term uint32, date, content []byte) error {
 	items, err := parseItems(content, name)
-	if err != nil || len(items) == 0 {
+	if err != nil {
 		return err
 	}
 	if err := v.noteProtection(ctx, items); err != nil {
@@ -114,13 +118,8 @@ func (v Receiver) part(ctx context.Context, name string, link account.Link, term
 		return errNotYet
 	case promoted && (state.Sends() || state.Is(account.TakingOver, account.Promoted)):
 		_, err = here.change(ctx, name, link, depose)
-	case state.Is(account.Filling, account.Secondary) && !v.Format.AtLeast(format.V8):
-		return errFormatBehind
 	case state.Is(account.Filling, account.Secondary):
-		link, err = here.change(ctx, name, link, func(l *account.Link) { l.Standing, l.Ended = l.Standing.Then(partition.Secondary), true })
-		if err == nil && !link.Ended {
-			return errFormatBehind
-		}
+		_, err = here.change(ctx, name, link, func(l *account.Link) { l.Standing, l.Ended = l.Standing.Then(partition.Secondary), true })
 	default:
 		return here.enforce(ctx, name, link)
 	}
@@ -132,9 +131,6 @@ func (v Receiver) dropRemoved(ctx context.Context, name string, link account.Lin
 	var removal account.Removal
 	if err := wire.Unmarshal(content, &removal); err != nil {
 		return err
-	}
-	if !v.Format.AtLeast(format.V8) {
-		return errFormatBehind
 	}
 	_, err := Site{Accounts: v.Accounts}.change(ctx, name, link, func(l *account.Link) {
 		l.Peers = slices.DeleteFunc(slices.Clone(l.Peers), func(peer string) bool { return slices.Contains(removal.Endpoints, peer) })

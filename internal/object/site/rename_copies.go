@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -15,7 +14,7 @@ import (
 )
 
 // The records of renames lie outside the account, and so do not cross the link. The primary's leader keeps a copy of each
-// beside the progress, from which a promotion stores the record again. A copy is named by its digest. All this needs format 8.
+// beside the progress, from which a promotion stores the record again. A copy is named by its digest.
 
 var writeRenameCopyCommand = &partition.Command{Op: 0x9f, Name: "site.write-rename-copy", Effect: partition.Deletes, Bulk: true, Run: runWriteRenameCopy}
 
@@ -56,9 +55,6 @@ func (k *keeper) writeRenameCopy(ctx context.Context, key string, record []byte)
 
 // copyRenames returns the keys of the copies whose records have gone.
 func (k *keeper) copyRenames(ctx context.Context) (ended []string, _ error) {
-	if k.known.Format() < format.V8 {
-		return nil, nil
-	}
 	ended, listErr := listRenameCopies(ctx, k.Executor, k.name)
 	renames, err := renamesOf(ctx, k.Executor, k.name)
 	err = cmp.Or(listErr, err)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/partition"
@@ -40,11 +39,7 @@ func renamesOf(ctx context.Context, executor partition.Executor, name string) ([
 func (p Pair) handOver(ctx context.Context, from account.Link) (account.Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxDrain) // A command that has stalled must not drop what a later failover has brought back.
 	defer cancel()
-	var renames []blob.Rename
-	accounts, err := account.Load(ctx, p.From.Accounts.Executor, account.Snapshot{})
-	if err == nil && accounts.Format() >= format.V8 {
-		renames, err = renamesOf(ctx, p.From.Accounts.Executor, p.Account)
-	}
+	renames, err := renamesOf(ctx, p.From.Accounts.Executor, p.Account)
 	for i := 0; i < len(renames) && err == nil; i++ {
 		err = blob.RenameLog{Executor: p.To.Accounts.Executor}.Restore(ctx, renames[i], 0)
 	}

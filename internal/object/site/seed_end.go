@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/wire"
@@ -13,7 +12,7 @@ import (
 
 // A seed may leave out a row whose bytes are lost, once a later entry replaces that row. It must not end before that entry has
 // arrived. So a shipper counts each omission first, in a minimum version of the progress's range. The leader reads the
-// count, waits for all the entries so far, and closes the count if that is still the same. All this needs format 8.
+// count, waits for all the entries so far, and closes the count if that is still the same.
 
 const omissionsClosed = math.MaxUint64
 
@@ -41,7 +40,7 @@ func swapOmissions(ctx context.Context, executor partition.Executor, account str
 
 // countOmission reports whether the seed will wait for all the entries that exist by now.
 func (s *Shipper) countOmission(ctx context.Context, account string, term uint32) bool {
-	for count := uint64(0); count != omissionsClosed && s.courier.format.AtLeast(format.V8); {
+	for count := uint64(0); count != omissionsClosed; {
 		was, err := swapOmissions(ctx, s.executor, account, term, count, count+1)
 		if err != nil || was == count {
 			return err == nil
@@ -65,8 +64,8 @@ func (k *keeper) hasSeeded(ctx context.Context, progress Progress, mark Watermar
 	if k.seedGoal.mark == nil {
 		k.seedGoal.mark = mark
 	}
-	if reached := mark.ShortOf(k.seedGoal.mark) == 0; !reached || !k.Courier.format.AtLeast(format.V8) {
-		return reached
+	if mark.ShortOf(k.seedGoal.mark) > 0 {
+		return false
 	}
 	count, err := swapOmissions(ctx, k.Executor, k.name, k.inForce.Term, k.seedGoal.omissions, omissionsClosed)
 	if err != nil || count == k.seedGoal.omissions {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"strake/internal/base"
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -221,9 +220,6 @@ func (p *packer) add(ctx context.Context, one shipment) error {
 }
 
 func (p *packer) newMessage() []byte {
-	if !p.courier.format.AtLeast(format.V8) {
-		return p.courier.newDataMessage(itemsMessage, p.link)
-	}
 	present, _ := p.accounts.Load().Present()
 	return wire.AppendInt(p.courier.newDataMessage(datedMessage, p.link), int64(base.TicksOf(present)))
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/wait"
@@ -100,7 +99,7 @@ func (s Site) awaitTold(ctx context.Context, told func(account.Snapshot) bool) (
 }
 
 // TellOfRemoval has the other site of each account send nothing more to nodes that have been removed from this one.
-// It returns the accounts whose other site has not heard yet. Before format 8 none does.
+// It returns the accounts whose other site has not heard yet.
 func (s Site) TellOfRemoval(ctx context.Context, removal func(name string) account.Removal) (untold []string, err error) {
 	accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
 	for name, link := range accounts.Links() {
@@ -115,7 +114,7 @@ func (s Site) TellOfRemoval(ctx context.Context, removal func(name string) accou
 		})
 	}
 	slices.Sort(untold)
-	if err == nil && accounts.Format() >= format.V8 {
+	if err == nil {
 		_, err = s.awaitTold(ctx, func(accounts account.Snapshot) bool {
 			untold = slices.DeleteFunc(untold, func(name string) bool { return accounts.LinkOf(name).Untold == nil })
 			return len(untold) == 0
