@@ -112,3 +112,14 @@ test("blobs are listed by folder", async (t) => {
   const items = await collect(container.listBlobsByHierarchy("/"));
   assert.deepEqual(items.map((item) => item.name).sort(), ["a/", "b", "c/"]);
 });
+
+test("a blob is deleted, alone or in a batch, and one that is missing says so", async (t) => {
+  const container = await newContainer(t);
+  const [alone, batched] = ["alone", "batched"].map((name) => container.getBlockBlobClient(name));
+  for (const blob of [alone, batched]) await blob.upload("x", 1);
+  await alone.delete();
+  assert.equal((await alone.deleteIfExists()).succeeded, false);
+  const { subResponses } = await container.getBlobBatchClient().deleteBlobs([batched, alone]);
+  assert.deepEqual(subResponses.map((part) => [part.status, part.errorCode]), [[202, undefined], [404, "BlobNotFound"]]);
+  assert.deepEqual(await collect(container.listBlobsFlat()), []);
+});
