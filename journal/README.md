@@ -144,6 +144,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 
 | entry | what it decided |
 | --- | --- |
+| [newest-sdks](newest-sdks.md) | The conformance suites run with pinned SDKs, and again with any that are newer. |
 | [dashboard](dashboard.md) | The leading coordinator collects the history, and any node serves the page. |
 | [tracing](tracing.md) | Each answer says where its time went, and resources are counted from samples. |
 | [hostile-requests](hostile-requests.md) | Internal ports want the cluster's ID first, and front-ends bound what strangers and each account can hold. |

@@ -195,7 +195,7 @@ func TestEveryOperationIsListedWithItsRoles(t *testing.T) {
 		"table ?comp=", "table ?restype=service&comp=", "table Tables?comp=", "table Tables('rows')?comp=", "table $batch?comp=",
 		"table rows?comp=", "table rows(PartitionKey='p',RowKey='r')?comp=",
 	}
-	noOperation := []string{"UnsupportedHttpVerb", "InvalidQueryParameterValue", "InvalidUri", "FeatureNotSupported", "HierarchicalNamespaceNotEnabled"}
+	noOperation := []string{"UnsupportedHttpVerb", "InvalidQueryParameterValue", "InvalidUri", "FeatureNotSupported", "FeatureNotEnabled", "HierarchicalNamespaceNotEnabled"}
 	atSite(t, func(s *site) {
 		listed := map[string]bool{}
 		for _, op := range roleOperations() {

@@ -134,6 +134,9 @@ func testCopySources(f *fixture) {
 
 func testUnsupportedFeaturesAreRefused(f *fixture) {
 	client, signature := f.put("b", []byte("old")), f.signature("", "racwd", time.Hour)
+	if status, code := f.send("POST", "?restype=container&comp=session&"+signature, ""); status != http.StatusBadRequest || code != "FeatureNotEnabled" {
+		f.Errorf("Create Session got %d %s", status, code)
+	}
 	for _, tc := range []struct{ method, query, header string }{
 		{"PUT", "comp=expiry", "x-unused"},
 		{"POST", "comp=query", "x-unused"},

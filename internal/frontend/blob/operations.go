@@ -130,6 +130,9 @@ var unsupportedOperations = map[string]string{
 	"userdelegationkey": "user delegation keys at this address",
 }
 
+// errNoSessions has the one code after which an SDK goes on with its token for some minutes. After any other it asks again before each download.
+var errNoSessions = &rest.Error{Code: "FeatureNotEnabled", Status: http.StatusBadRequest, Message: "Strake issues no session credentials."}
+
 func findOperation(at level, r *rest.Request) (operation, error) {
 	wanted := route{at, r.Method, r.Query("comp")}
 	if wanted.method == http.MethodHead {
@@ -140,6 +143,9 @@ func findOperation(at level, r *rest.Request) (operation, error) {
 	}
 	if feature, found := unsupportedOperations[wanted.comp]; found {
 		return operation{}, unsupported(feature)
+	}
+	if wanted.comp == "session" {
+		return operation{}, errNoSessions
 	}
 	var allowed []string
 	for known := range operations {
