@@ -136,7 +136,7 @@ Either way epochs and IDs jump, so that none is used twice.`,
 		var waiting []coordinator.Member
 		for _, c := range client.StartedCoordinators(cmd.Context()) {
 			if c.Condition.Voting {
-				return fmt.Errorf("%s knows of a leader, so there is nothing to recover", c.Member.ID)
+				return fmt.Errorf("%s knows of a leader, so there is nothing to recover; if an earlier run was interrupted, see strake status", c.Member.ID)
 			}
 			if c.Err == nil {
 				waiting, order.Number = append(waiting, c.Member), max(order.Number, c.Condition.Recoveries+1)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -112,7 +113,10 @@ func TestAnAccountOpensOnlyWithAllOfTheChoiceCarriedOut(t *testing.T) {
 				c.expectClosed("acme", own)
 				left := steps
 				interrupted = false
+				var mu sync.Mutex // Rules are dropped side by side.
 				c.rows.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+					mu.Lock()
+					defer mu.Unlock()
 					if command.Effect != partition.Reads && !interrupted {
 						interrupted, left = left == 0, left-1
 					}
