@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
 
+	"strake/internal/frontend/auth"
 	frontblob "strake/internal/frontend/blob"
 	"strake/internal/frontend/rest"
 	fronttable "strake/internal/frontend/table"
@@ -20,7 +22,19 @@ import (
 )
 
 func grantCommand() *cobra.Command {
-	return onAssignment("grant", "Give a role to a token's oid or sub, or to one of its groups", account.Registry.Grant)
+	var delegateFor period
+	grant := func(g account.Registry, ctx context.Context, name string, a access.Assignment) (account.Account, error) {
+		a.DelegateFor = time.Duration(delegateFor)
+		if a.DelegateFor > 0 && a.Role&access.BlobReaders == 0 {
+			return account.Account{}, errors.New("--delegate-for goes only with a role that can read blobs, since no signature has another")
+		} else if a.DelegateFor > auth.MaxDelegationLife {
+			return account.Account{}, errors.New("--delegate-for can be at most 7d, since no user delegation key lasts longer")
+		}
+		return g.Grant(ctx, name, a)
+	}
+	cmd := onAssignment("grant", "Give a role to a token's oid or sub, or to one of its groups", grant)
+	cmd.Flags().Var(&delegateFor, "delegate-for", "for a group: how long its members' user delegation keys keep the role after their tokens have expired, such as 7d")
+	return cmd
 }
 
 func revokeCommand() *cobra.Command {
@@ -93,6 +107,8 @@ type grantReport struct {
 	Subject string `json:"subject"`
 	Role    string `json:"role"`
 	Scope   string `json:"scope,omitempty"`
+
+	DelegateFor period `json:"delegate_for,omitzero"`
 }
 
 // showAccess prints who may use an account, unless finding that out failed.
@@ -102,12 +118,16 @@ func showAccess(cmd *cobra.Command, a account.Account, err error) error {
 	}
 	grants := []grantReport{}
 	for _, g := range a.Assignments {
-		grants = append(grants, grantReport{g.Issuer, g.Subject, g.Role.Name(), g.Scope})
+		grants = append(grants, grantReport{g.Issuer, g.Subject, g.Role.Name(), g.Scope, period(g.DelegateFor)})
 	}
 	return show(cmd, map[string]any{"account": a.Name, "shared_keys": !a.RefusesKeys, "grants": grants}, func(w io.Writer) {
 		fmt.Fprintf(w, "Shared keys:\t%s\n\nHOLDER\tROLE\tSCOPE\n", onOrOff(!a.RefusesKeys))
 		for _, g := range grants {
-			fmt.Fprintf(w, "%s/%s\t%s\t%s\n", g.Issuer, g.Subject, g.Role, cmp.Or(g.Scope, "(the account)"))
+			fmt.Fprintf(w, "%s/%s\t%s\t%s", g.Issuer, g.Subject, g.Role, cmp.Or(g.Scope, "(the account)"))
+			if g.DelegateFor > 0 {
+				fmt.Fprintf(w, "\tcan be delegated for %s", g.DelegateFor)
+			}
+			fmt.Fprintln(w)
 		}
 	})
 }

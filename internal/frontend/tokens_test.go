@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,12 +15,9 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/service"
 
 	"strake/internal/object/access"
-	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/oidc"
 	"strake/internal/oidc/oidctest"
-	"strake/internal/partition"
-	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -77,7 +73,7 @@ func TestWhatIsRevokedAdmitsNothingAtAStaleFrontEnd(t *testing.T) {
 		for _, delegated := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				atSite(t, func(s *site) {
-					token := s.trust().Token("ada", map[string]any{"groups": []string{"/guests", "/clerks"}})
+					token := s.trust().Token("ada", map[string]any{"groups": []string{"/guests", "/clerks"}, "exp": time.Now().Add(48 * time.Hour).Unix()})
 					s.grant("ada", access.BlobDelegator, "")
 					reading := s.grant("/clerks", access.BlobReader, "box")
 					line, headers, want := "GET "+blobURL+"box/z", []string{"Authorization", "Bearer " + token}, tc.byToken
@@ -188,120 +184,63 @@ func TestATokenMustCoverTheSourceOfACopyOrARename(t *testing.T) {
 	})
 }
 
-// member returns a token of ada's that is issued a second from now.
-func member(issuer *oidctest.Issuer, groups ...string) string {
-	time.Sleep(time.Second)
-	return issuer.Token("ada", map[string]any{"iat": time.Now().Unix(), "groups": append([]string{}, groups...)})
+// askForKey returns the status of Get User Delegation Key.
+func (s *site) askForKey(token string, life time.Duration) int {
+	body := "<KeyInfo><Expiry>" + time.Now().Add(life).UTC().Format(time.RFC3339) + "</Expiry></KeyInfo>"
+	response := s.open("POST "+blobURL+"?restype=service&comp=userdelegationkey", body, "Authorization", "Bearer "+token)
+	defer response.Body.Close()
+	return response.StatusCode
 }
 
-func TestADelegationKeyLosesAGroupThatALaterTokenLacks(t *testing.T) {
+func TestAGroupLastsAsLongAsTheTokenThatShowedIt(t *testing.T) {
 	atSite(t, func(s *site) {
 		issuer, read := s.trust(), "GET "+blobURL+"box/z?"
 		s.grant("clerks", access.BlobReader, "")
-		earlier, joined, left, back := member(issuer), member(issuer, "clerks"), member(issuer), member(issuer, "clerks")
-		signed, others := s.delegate(joined, "r"), s.delegate(issuer.Token("bob", map[string]any{"groups": "clerks"}), "r")
-		for _, step := range []struct {
-			token          string
-			itself, ofAdas int
-		}{
-			{earlier, 403, 200}, {issuer.Token("ada", nil), 403, 200}, {left, 403, 403}, {joined, 200, 403}, {back, 200, 200}, {left, 403, 200},
-		} {
-			s.stale, s.changer = s.changer, s.stale
-			s.expect(step.itself, read, "", "Authorization", "Bearer "+step.token)
-			s.stale, s.changer = s.changer, s.stale
-			s.expect(step.ofAdas, read+signed, "")
-			s.expect(step.ofAdas, read+s.delegate(joined, "r"), "")
-			s.expect(http.StatusOK, read+others, "")
+		token := issuer.Token("ada", map[string]any{"groups": "clerks"})
+		if within, beyond := s.askForKey(token, time.Hour), s.askForKey(token, time.Hour+time.Second); within != 200 || beyond != 403 {
+			s.Errorf("a key as long as its token gets %d, and a longer one %d", within, beyond)
 		}
+		s.expect(http.StatusOK, read+s.delegate(issuer.Token("ada", map[string]any{"groups": "clerks", "exp": time.Now().Add(25 * time.Hour).Unix()}), "r"), "")
 	})
 }
 
-func TestNoNewsOfAGroupIsDroppedDuringAFailover(t *testing.T) {
+func TestAKeyThatOutlivesItsTokenHasOnlyItsHoldersOwnRoles(t *testing.T) {
+	for _, own := range []string{"7", "ada"} {
+		atSite(t, func(s *site) {
+			issuer := s.trust()
+			s.grant(own, access.BlobReader, "")
+			s.grant("clerks", access.BlobContributor, "")
+			signed := s.delegate(issuer.Token("ada", map[string]any{"oid": "7", "groups": "clerks"}), "rd")
+			time.Sleep(2 * time.Hour)
+			s.expect(http.StatusOK, "GET "+blobURL+"box/z?"+signed, "")
+			s.expect(http.StatusForbidden, "DELETE "+blobURL+"box/z?"+signed, "")
+		})
+	}
+}
+
+func TestAnOperatorCanLetOneGrantOutlastTheToken(t *testing.T) {
 	atSite(t, func(s *site) {
 		issuer, read := s.trust(), "GET "+blobURL+"box/z?"
-		s.grant("clerks", access.BlobReader, "")
-		s.grant("all", access.BlobReader, "")
-		joined, left := member(issuer, "all", "clerks"), member(issuer, "all")
-		s.delegate(joined, "r")
-		become := func(role partition.Role) {
-			must.Get(s.registry.ChangeLink(s.Context(), "acme", func(l *account.Link) error {
-				l.Standing, l.Secret = l.Standing.Then(role), []byte("secret")
-				return nil
-			}))
-			time.Sleep(5 * time.Second)
+		reading := s.grant("clerks", access.BlobReader, "")
+		s.grant("clerks", access.BlobContributor, "")
+		allow := func(d time.Duration) {
+			reading.DelegateFor = d
+			must.Get(s.registry.Grant(s.Context(), "acme", reading))
 		}
-		become(partition.Draining)
-		s.expect(http.StatusOK, read, "", "Authorization", "Bearer "+joined)
-		s.expect(http.StatusServiceUnavailable, read, "", "Authorization", "Bearer "+left)
-		become(partition.Primary) // It is called off.
-		time.Sleep(5 * time.Second)
-		acme, _ := must.Get(account.Load(s.Context(), s.registry.Executor, account.Snapshot{})).Find("acme", nil)
-		if !slices.ContainsFunc(acme.Memberships, func(m account.Membership) bool { return m.Left }) {
-			s.Errorf("the memberships are %+v", acme.Memberships)
+		allow(23 * time.Hour)
+		token := issuer.Token("ada", map[string]any{"groups": "clerks"})
+		if status := s.askForKey(token, 25*time.Hour); status != http.StatusForbidden {
+			s.Errorf("a key for longer than is allowed gets %d", status)
 		}
-	})
-}
-
-func TestADelegationKeyLosesAGroupThoughItsHolderShowsNoLaterToken(t *testing.T) {
-	atSite(t, func(s *site) {
-		issuer := s.trust()
-		s.grant("clerks", access.BlobReader, "")
-		signed := s.delegate(member(issuer, "clerks"), "r")
-		member(issuer) // Only the issuer knows of this one.
+		signed := s.delegate(token, "rd")
 		time.Sleep(2 * time.Hour)
-		response := s.open("GET "+blobURL+"box/z?"+signed, "")
-		defer response.Body.Close()
-		var symptom error
-		if response.StatusCode == http.StatusOK {
-			symptom = errors.New("the signature still has the group's role")
+		s.expect(http.StatusOK, read+signed, "")
+		s.expect(http.StatusForbidden, "DELETE "+blobURL+"box/z?"+signed, "")
+		s.expect(http.StatusForbidden, read+strings.Replace(signed, "~82800", "~0", 1), "")
+		allow(22 * time.Hour)
+		s.expect(http.StatusForbidden, read+signed, "")
+		if left := must.Get(s.registry.Revoke(s.Context(), "acme", access.Assignment{Issuer: "corp", Subject: "clerks", Role: access.BlobReader})); len(left.Assignments) != 1 {
+			s.Errorf("the grants are %v", left.Assignments)
 		}
-		known.Bug(s.T, "delegation-keeps-group", symptom)
 	})
-}
-
-func TestATokenChangesNoMembershipOnceALaterOneHasBeenSeen(t *testing.T) {
-	for want, groups := range map[int][]string{http.StatusForbidden: {"none", "clerks", "none"}, http.StatusOK: {"clerks", "none", "clerks"}} {
-		atSite(t, func(s *site) {
-			issuer, read := s.trust(), "GET "+blobURL+"box/z?"
-			s.grant("clerks", access.BlobReader, "")
-			signed := s.delegate(member(issuer, "clerks"), "r")
-			first, second, third := member(issuer, groups[0]), member(issuer, groups[1]), member(issuer, groups[2])
-			for _, token := range []string{first, third, second} {
-				s.open(read, "", "Authorization", "Bearer "+token).Body.Close()
-			}
-			s.expect(want, read+signed, "")
-		})
-	}
-}
-
-func TestAMembersNewTokenWorksWhileTheAccountsAreOutOfReach(t *testing.T) {
-	atSite(t, func(s *site) {
-		issuer, read := s.trust(), "GET "+blobURL+"box/z?"
-		s.grant("clerks", access.BlobReader, "")
-		s.expect(http.StatusOK, read+s.delegate(member(issuer, "clerks"), "r"), "")
-		s.lose("$", "a")
-		s.expect(http.StatusOK, read, "", "Authorization", "Bearer "+member(issuer, "clerks"))
-	})
-}
-
-func TestATokenEndsAMembershipThatItsFrontEndHasYetToHearOf(t *testing.T) {
-	for _, usedBefore := range []bool{false, true} {
-		atSite(t, func(s *site) {
-			issuer, read := s.trust(), "GET "+blobURL+"box/z?"
-			s.grant("clerks", access.BlobReader, "")
-			s.grant("guests", access.BlobReader, "")
-			s.delegate(issuer.Token("bob", map[string]any{"groups": "clerks"}), "r")
-			joined, left := member(issuer, "clerks"), member(issuer, "guests")
-			time.Sleep(5 * time.Second)
-			showElsewhere := func() { s.expect(http.StatusOK, read, "", "Authorization", "Bearer "+left) }
-			if usedBefore {
-				showElsewhere()
-			}
-			signed := s.delegate(joined, "r")
-			if showElsewhere(); usedBefore {
-				time.Sleep(4 * time.Second)
-			}
-			s.expect(http.StatusForbidden, read+signed, "")
-		})
-	}
 }

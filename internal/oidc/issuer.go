@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -88,9 +89,9 @@ func (i Issuer) Discover(ctx context.Context) (Issuer, error) {
 		return i, err
 	}
 	var published struct {
-		Issuer    string `json:"issuer"`
-		Keys      string `json:"jwks_uri"`
-		Authorize string `json:"authorization_endpoint"`
+		Issuer    string       `json:"issuer"`
+		Keys      string       `json:"jwks_uri"`
+		Authorize optionalText `json:"authorization_endpoint"`
 	}
 	if err := json.Unmarshal(document, &published); err != nil {
 		return i, fmt.Errorf("the discovery document of %s is not JSON: %w", i.URL, err)
@@ -103,8 +104,8 @@ func (i Issuer) Discover(ctx context.Context) (Issuer, error) {
 		return i, err
 	}
 	i.KeysURL, i.AuthorizeURL = published.Keys, ""
-	if isPlain(published.Authorize) {
-		i.AuthorizeURL = published.Authorize
+	if isPlain(string(published.Authorize)) {
+		i.AuthorizeURL = string(published.Authorize)
 	}
 	i.Keys, err = PublicKeys(set)
 	return i, err
@@ -140,6 +141,19 @@ func fetch(ctx context.Context, address string) ([]byte, error) {
 	return document, err
 }
 
+// parsePublicKey reads only the members that a verifier needs. The library would refuse the key for a fault in any other, such as its certificate.
+func parsePublicKey(encoded []byte) (key jose.JSONWebKey, err error) {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &members); err != nil {
+		return key, err
+	}
+	needed := []string{"kty", "use", "kid", "alg", "n", "e", "crv", "x", "y"}
+	maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return !slices.Contains(needed, name) })
+	encoded, _ = json.Marshal(members) // They have just been decoded.
+	err = key.UnmarshalJSON(encoded)
+	return key, err
+}
+
 // PublicKeys returns a JSON Web Key Set with only the public parts of another's signing keys, in the order of their IDs.
 func PublicKeys(document []byte) (string, error) {
 	var given struct{ Keys []json.RawMessage }
@@ -149,8 +163,8 @@ func PublicKeys(document []byte) (string, error) {
 	var set jose.JSONWebKeySet
 	var faults error
 	for _, raw := range given.Keys {
-		var key jose.JSONWebKey
-		faults = errors.Join(faults, key.UnmarshalJSON(raw)) // RFC 7517, section 5, has a key of an unknown kind ignored.
+		key, err := parsePublicKey(raw)
+		faults = errors.Join(faults, err) // RFC 7517, section 5, has a key of an unknown kind ignored.
 		if public := key.Public(); public.Valid() && (key.Use == "" || key.Use == "sig") {
 			set.Keys = append(set.Keys, jose.JSONWebKey{Key: public.Key, KeyID: key.KeyID, Algorithm: key.Algorithm})
 		}

@@ -51,6 +51,39 @@ func TestOnlyAnIssuersOwnTokensForTheAudienceAreVerified(t *testing.T) {
 	}
 }
 
+func TestAClaimOfAnotherTypeSpoilsATokenOnlyIfItLimitsIt(t *testing.T) {
+	type object = map[string]any
+	issuer := oidctest.Start(t)
+	v := verifierOf(t, issuer)
+	for _, tc := range []struct {
+		claims   object
+		subjects string // Empty for a refusal.
+	}{
+		{object{"groups": []any{object{"value": "4c1d", "display": "Night shift"}, "clerks", object{"display": "None"}, 7, nil, ""}}, "ada 4c1d clerks"},
+		{object{"groups": object{"value": "4c1d"}}, "ada 4c1d"},
+		{object{"groups": 7, "tid": 7, "oid": []int{7}, "jti": 7, "iat": "yesterday"}, "ada"},
+		{object{"oid": "7", "sub": 8}, "7"},
+		{object{"sub": 8}, ""},
+		{object{"nbf": "tomorrow"}, ""},
+		{object{"exp": "never"}, ""},
+		{object{"aud": []any{7}}, ""},
+	} {
+		if id, err := v.Verify(issuer.Token("ada", tc.claims)); strings.Join(id.Subjects, " ") != tc.subjects || (err == nil) != (tc.subjects != "") {
+			t.Errorf("%v: got %v, %v", tc.claims, id.Subjects, err)
+		}
+	}
+}
+
+func TestAKeyIsKeptWhateverItsCertificateIs(t *testing.T) {
+	published := string(oidctest.New(t).Keys())
+	want := must.Get(oidc.PublicKeys([]byte(published)))
+	for _, member := range []string{`"x5c":["AAAA"]`, `"x5c":7`, `"x5t":"short"`, `"x5t#S256":"!"`, `"x5u":"%"`, `"d":"AQ","p":"AQ","q":"AQ"`} {
+		if got, err := oidc.PublicKeys([]byte(strings.Replace(published, `"kty"`, member+`,"kty"`, 1))); got != want {
+			t.Errorf("with %s: got %q, %v", member, got, err)
+		}
+	}
+}
+
 func TestNoAlteredTokenIsVerified(t *testing.T) {
 	issuer, random := oidctest.Start(t), rand.New(rand.NewPCG(1, 2))
 	v, token := verifierOf(t, issuer), issuer.Token("ada", nil)

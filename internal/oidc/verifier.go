@@ -30,12 +30,11 @@ type Identity struct {
 	Issuer     string   // Its Name.
 	Generation uint64   // Its issuer's.
 	Subjects   []string // The token's oid if it has one, its sub, and its groups. There is at least one.
-	Groups     []string // Nil if the token has no such claim, and so says nothing of them.
+	Own        int      // How many of those come before its groups.
 	Tenant     string   // Its tid, if it has one.
 	Key        string   // The thumbprint of the key that signed it. It is empty if the identity is not from a token.
 
 	NotBefore, Expiry time.Time
-	Issued            time.Time // It orders a subject's tokens. Without an iat it is one of those two.
 }
 
 // Verifier checks tokens against the keys that some issuers had at one time. Any goroutine may use it.
@@ -71,13 +70,6 @@ func (v *Verifier) Trusts(id *Identity) (issuer, key bool) {
 	return false, false
 }
 
-type claims struct {
-	jwt.Claims
-	Object string       `json:"oid"`
-	Tenant string       `json:"tid"`
-	Groups jwt.Audience `json:"groups"` // That type is one string, or a list of them.
-}
-
 // Verify returns the identity in a token. With ErrSignature, that has only the Issuer, whose keys may have changed.
 func (v *Verifier) Verify(text string) (Identity, error) {
 	var c claims
@@ -99,9 +91,9 @@ func (v *Verifier) Verify(text string) (Identity, error) {
 		return id, ErrSignature
 	}
 	id.Key = v.thumbprints[i][signer]
-	id.Subjects = slices.DeleteFunc(append([]string{c.Object, c.Subject}, c.Groups...), func(s string) bool { return s == "" })
-	id.Tenant, id.NotBefore, id.Expiry = c.Tenant, c.NotBefore.Time(), c.Expiry.Time()
-	id.Groups, id.Issued = c.Groups, cmp.Or(c.IssuedAt, c.NotBefore, c.Expiry).Time()
+	own := slices.DeleteFunc([]string{string(c.Object), string(c.Subject)}, func(s string) bool { return s == "" })
+	id.Subjects, id.Own = append(own, c.Groups...), len(own)
+	id.Tenant, id.NotBefore, id.Expiry = string(c.Tenant), c.NotBefore.Time(), c.Expiry.Time()
 	return id, nil
 }
 

@@ -287,7 +287,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [webhook-secret-logged](webhook-secret-logged.md) | A webhook's password was in every coordinator's log. | fixed |
 | [old-node-serves](old-node-serves.md) | A node of an earlier release admitted a refused key as it started. | fixed |
 | [old-worker-policies](old-worker-policies.md) | A restore through a node of an earlier release revived a revoked signature. | fixed |
-| [delegation-keeps-group](delegation-keeps-group.md) | Someone who had left a group kept its roles for up to seven days. | **a part is open** |
+| [delegation-keeps-group](delegation-keeps-group.md) | Someone who had left a group kept its roles for up to seven days. | fixed |
 | [overlap-blocks-repair](overlap-blocks-repair.md) | Repair and coding each waited for the other after a rack was lost. | fixed |
 | [hung-target-stalls-repair](hung-target-stalls-repair.md) | A repair waited for a disk that was known to have failed. | fixed |
 | [many-accounts-stop-range](many-accounts-stop-range.md) | A range with thousands of accounts took half a minute to open. | fixed |
@@ -549,6 +549,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | fixed |
 | [alias-blocks-import](alias-blocks-import.md) | An import never copied the blob `/a` beside the Data Lake path `a`. | fixed |
 | [full-disk-stops-leaderless-writes](full-disk-stops-leaderless-writes.md) | While no coordinator leads, one account can fill a disk and stop the others' writes. | **open** |
+| [unneeded-part-spoils-token](unneeded-part-spoils-token.md) | A part that Strake does not need spoiled a token or an issuer's key. | fixed |
 | [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md) | A replaced key could return while a front-end that had the later one was down. | fixed |
 | [lost-bytes-refuse-upload](lost-bytes-refuse-upload.md) | An upload in blocks could not replace a restored blob that had lost bytes. | fixed |
 | [small-blocks-fail-import](small-blocks-fail-import.md) | A final import failed on a blob of very many small blocks. | fixed |

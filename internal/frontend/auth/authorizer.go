@@ -24,8 +24,6 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"strake/internal/clock"
 	"strake/internal/format"
 	"strake/internal/frontend/credential"
@@ -78,9 +76,6 @@ type Authorizer struct {
 	directory *directory
 	checker   *credential.Checker
 	fetcher   keyFetcher
-	noting    *semaphore.Weighted // Held by the request that is storing memberships.
-
-	unreviewed unreviewed
 
 	// Anonymous callers have a cache of their own, so that they cannot crowd out signed requests.
 	policies, public *recent.Cache[Resource, Rules]
@@ -95,7 +90,6 @@ func New(config Config) *Authorizer {
 	return &Authorizer{
 		directory: d,
 		fetcher:   keyFetcher{directory: d},
-		noting:    semaphore.NewWeighted(1),
 		checker:   credential.NewChecker(config.Executor, config.Format, config.Clock),
 		policies:  newRulesCache(config, false),
 		public:    newRulesCache(config, true),
@@ -108,7 +102,6 @@ func (a *Authorizer) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { a.fetcher.run(ctx) })
 	running.Go(func() { a.storeKeyUseRegularly(ctx) })
-	running.Go(func() { reviewAgain(ctx, a) })
 	a.directory.run(ctx)
 }
 

@@ -38,7 +38,7 @@ func (a *Authorizer) byBearer(r *rest.Request, token string) (Grant, error) {
 	}
 	r.Asker = rest.Asker{Credential: rest.ByToken, Identity: who.name}
 	roles, err := a.assignRoles(r, who, access.Policy{Start: who.NotBefore.Add(-issuerClockSkew), Expiry: who.Expiry}, nil)
-	return Grant{roles: roles}, cmp.Or(a.reviewMemberships(r, who), err)
+	return Grant{roles: roles}, err
 }
 
 // identify verifies a token. Before it refuses one it reads the issuers again, and has their keys fetched if those may have been replaced.

@@ -7,7 +7,6 @@ import (
 	"encoding/base64"
 	"encoding/xml"
 	"slices"
-	"strings"
 	"time"
 
 	"strake/internal/frontend/credential"
@@ -28,11 +27,8 @@ const (
 	signedRequestsSince = "2026-04-06"
 )
 
-const maxDelegationLife = 7 * 24 * time.Hour
-
-// subjectSeparator comes before each further subject in a key's SignedTid. A signature has no other place for the
-// groups through which its signer holds roles, and those roles must be looked up whenever it is used.
-const subjectSeparator = "."
+// MaxDelegationLife is the longest that a user delegation key lasts.
+const MaxDelegationLife = 7 * 24 * time.Hour
 
 var (
 	needDelegation = Need{Roles: access.BlobReaders | access.BlobDelegator}
@@ -63,28 +59,6 @@ func (k delegationKey) value(ring *keyring, issuer oidc.Issuer) []byte {
 	return mac.Sum(nil)
 }
 
-// subjects returns those of the key's holder that had a role when it was made.
-func (k delegationKey) subjects() []string {
-	subjects := []string{k.object}
-	for _, encoded := range strings.Split(k.tenant, subjectSeparator)[1:] {
-		subject, _ := base64.RawURLEncoding.DecodeString(encoded) // The key has been verified, so newDelegationKey wrote it.
-		subjects = append(subjects, string(subject))
-	}
-	return subjects
-}
-
-func newDelegationKey(who *principal, ring *keyring) delegationKey {
-	k := delegationKey{object: who.Subjects[0], tenant: strings.ReplaceAll(cmp.Or(who.Tenant, who.Issuer), subjectSeparator, "-")}
-	named := map[string]bool{k.object: true}
-	for _, a := range who.assignmentsIn(ring) {
-		if !named[a.Subject] && a.Role&access.BlobReaders != 0 {
-			named[a.Subject] = true
-			k.tenant += subjectSeparator + base64.RawURLEncoding.EncodeToString([]byte(a.Subject))
-		}
-	}
-	return k
-}
-
 // ServeDelegationKey answers Get User Delegation Key.
 func (a *Authorizer) ServeDelegationKey(w *rest.Response, r *rest.Request, grant Grant) error {
 	if !grant.ByToken() {
@@ -106,9 +80,8 @@ func (a *Authorizer) ServeDelegationKey(w *rest.Response, r *rest.Request, grant
 	if i < 0 || grant.roles.adopt(ring, true) != nil {
 		return errNoPermission
 	}
-	k := newDelegationKey(who, ring)
-	k.start, k.expiry, k.version = start, expiry, r.Version
-	if err := a.noteGroupsOf(r, k, who); err != nil {
+	k := delegationKey{object: who.Subjects[0], version: r.Version, start: start, expiry: expiry}
+	if k.tenant, err = signedTenant(who, ring, expiry); err != nil {
 		return err
 	}
 	x := w.XML()
@@ -140,7 +113,7 @@ func (a *Authorizer) readKeyInfo(r *rest.Request) (start, expiry time.Time, err 
 	if start.IsZero() {
 		start = now
 	}
-	if err == nil && (!startOK || !expiryOK || !expiry.After(start) || expiry.Sub(now).Abs() > maxDelegationLife+maxClockSkew) {
+	if err == nil && (!startOK || !expiryOK || !expiry.After(start) || expiry.Sub(now).Abs() > MaxDelegationLife+maxClockSkew) {
 		err = rest.Fail("InvalidXmlNodeValue", "The key's Start and Expiry must be times in ISO 8601, in that order, and at most seven days from now.")
 	}
 	return start, expiry, err
@@ -202,7 +175,7 @@ func (a *Authorizer) findSigner(r *rest.Request, k delegationKey, signed func(*k
 		}
 		for _, issuer := range v.trust.verifier.Issuers() {
 			if signed(newKey(k.value(ring, issuer), credential.Version{})) {
-				return newPrincipal(oidc.Identity{Issuer: issuer.Name, Generation: issuer.Generation, Subjects: k.subjects()}), ring.delegationSecret, nil
+				return k.signer(issuer), ring.delegationSecret, nil
 			}
 		}
 	}

@@ -89,7 +89,10 @@ type keyring struct {
 	assignments      map[string]map[string][]access.Assignment // By issuer, and then by subject.
 	delegationSecret []byte
 	grantors         []account.Grantor
-	memberships      map[string][]account.Membership // By the name of their principal.
+
+	// Until format 9, the groups in a user delegation key of 0.8.0 hold as they do there.
+	takesUndated bool
+	leavers      map[leaver]bool
 }
 
 func newDirectory(config Config) *directory {
@@ -194,11 +197,10 @@ func (v *view) newKeyring(a account.Account, earlier map[account.KeyDigest]*keyU
 	ring := &keyring{
 		loopbackOnly: a.LoopbackOnly, overQuota: a.Full && a.Quota > 0, settings: blob.Settings{Protection: a.Protection, Watches: a.Events.Watches()}, refusesKeys: a.RefusesKeys,
 		assignments: map[string]map[string][]access.Assignment{}, delegationSecret: a.DelegationSecret, copySources: a.CopySources, grantors: a.Grantors,
-		memberships: map[string][]account.Membership{},
+		takesUndated: v.snapshot.Format() < format.V9, leavers: map[leaver]bool{},
 	}
 	for _, m := range a.Memberships {
-		name := principalName(m.Issuer, m.Holder)
-		ring.memberships[name] = append(ring.memberships[name], m)
+		ring.leavers[leaver{principalName(m.Issuer, m.Holder), m.Group}] = m.Left
 	}
 	for _, given := range a.Assignments {
 		if ring.assignments[given.Issuer] == nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"strake/internal/frontend/credential"
 	"strake/internal/frontend/rest"
@@ -33,8 +34,7 @@ type principal struct {
 	name  string // For the access log.
 	found atomic.Pointer[foundAssignments]
 
-	beingNoted atomic.Bool // See reviewMemberships.
-	hasWaited  atomic.Bool // See allowForNewNotes.
+	overruns map[string]time.Duration // Only a signer has any. See signedTenant.
 }
 
 // foundAssignments spares a token that has many groups a look-up of each in every request.
@@ -54,8 +54,10 @@ func (p *principal) assignmentsIn(ring *keyring) []access.Assignment {
 	if found == nil || found.in != ring {
 		found = &foundAssignments{in: ring}
 		for _, subject := range p.Subjects {
-			if !p.hasLeft(subject, ring) {
-				found.assignments = append(found.assignments, ring.assignments[p.Issuer][subject]...)
+			for _, a := range ring.assignments[p.Issuer][subject] {
+				if p.holds(a, ring) {
+					found.assignments = append(found.assignments, a)
+				}
 			}
 		}
 		p.found.Store(found)

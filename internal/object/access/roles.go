@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"strings"
+	"time"
 )
 
 // Roles is a set of Azure's built-in data roles. The bits are stored.
@@ -57,4 +58,13 @@ type Assignment struct {
 	Subject string `cbor:"Subject"` // A token's oid or sub, or one of its groups.
 	Role    Roles  `cbor:"Role"`
 	Scope   string `cbor:"Scope"` // A container, a queue or a table, in lower case. It is empty for the whole account.
+
+	// DelegateFor is how long a user delegation key keeps the role beyond the token that showed Subject as a group. It needs format 9.
+	DelegateFor time.Duration `cbor:"DelegateFor,omitempty"`
+}
+
+// SameGrant reports whether two assignments differ at most in DelegateFor.
+func (a Assignment) SameGrant(other Assignment) bool {
+	other.DelegateFor = a.DelegateFor
+	return a == other
 }

@@ -56,7 +56,7 @@ type Account struct {
 	Grantors []Grantor `cbor:"Grantors,omitempty"` // It needs format 8.
 	Offsets  Offsets   `cbor:"Offsets,omitempty"`  // Of all its rows. Only a backup and the other site are given them, from format 8.
 
-	Memberships []Membership `cbor:"Memberships,omitempty"` // It needs format 8.
+	Memberships []Membership `cbor:"Memberships,omitempty"`
 }
 
 const developmentKey = "Eby8vdM02xNOcqFlqUwJPLlmEtlCDXJ1OUzFT50uSRZ6IFsuFq2UVErCz4I6tq/K1SZFPTOtr/KBHBeksoGMGw=="

@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
 	"strake/internal/object/settings"
@@ -97,6 +98,9 @@ func (g Registry) amend(ctx context.Context, name string, edit func(r *record, n
 // ownRecord is recordOf for a change that only the account's primary may make, even if the copy here already shows it.
 func (g Registry) ownRecord(s Snapshot, name string) (record, error) {
 	r, err := g.recordOf(s, name)
+	if s.Format() >= format.V9 {
+		r.Memberships = nil
+	}
 	return r, cmp.Or(err, r.checkIsOwn())
 }
 

@@ -22,7 +22,7 @@ func (r record) withdrawsAccessOf(old record) bool {
 	losesRole := len(r.Assignments) < len(old.Assignments) || !slices.Equal(r.Assignments[:len(old.Assignments)], old.Assignments)
 	losesDelegation := len(old.DelegationSecret) > 0 && !bytes.Equal(r.DelegationSecret, old.DelegationSecret)
 	stopsServing := old.Link.ServesClients(false) && !r.Link.ServesClients(false) || old.Link.ServesClients(true) && !r.Link.ServesClients(true)
-	return stopsServing || r.withdrawsKeysOf(old) || r.RefusesKeys && !old.RefusesKeys || losesRole || losesDelegation || r.endsMembershipOf(old)
+	return stopsServing || r.withdrawsKeysOf(old) || r.RefusesKeys && !old.RefusesKeys || losesRole || losesDelegation
 }
 
 // withdrawsKeysOf reports whether storing r in place of old may take a key away. Old is zero if there was no row.

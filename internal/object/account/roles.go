@@ -3,12 +3,14 @@ package account
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/catalog"
 )
@@ -16,18 +18,33 @@ import (
 // Every front-end holds all the accounts' assignments. Azure allows a subscription as many.
 const maxAssignments = 4000
 
-// Grant adds an assignment, unless the account has it. Like the rest of this file, it needs format 7.
+// Membership is what 0.8.0 has noted of a user delegation key's holder and one group. It counts until format 9.
+type Membership struct {
+	Issuer string `cbor:"Issuer"`
+	Holder string `cbor:"Holder"`
+	Group  string `cbor:"Group"`
+	Left   bool   `cbor:"Left"`
+	AsOf   int64  `cbor:"AsOf"`
+	Until  int64  `cbor:"Until"`
+}
+
+// Grant adds an assignment, or gives its DelegateFor to the same one that the account has. That is in force on return.
 func (g Registry) Grant(ctx context.Context, name string, assignment access.Assignment) (Account, error) {
 	return g.change(ctx, name, func(s Snapshot) (record, error) {
 		r, accountErr := g.ownRecord(s, name)
 		i, issuerErr := s.findIssuer(assignment.Issuer)
+		same := slices.IndexFunc(r.Assignments, assignment.SameGrant)
 		switch err := cmp.Or(accountErr, issuerErr); {
 		case err != nil:
 			return r, err
+		case assignment.DelegateFor != 0 && s.Format() < format.V9:
+			return r, errors.New("a grant can outlast a token only from format 9: run strake upgrade finalize first")
 		case r.hasGrantsOf(assignment.Issuer) && r.meansAnother(s.Issuers()[i]):
 			return r, fmt.Errorf("the account %s has grants from its other site, where %s names another issuer; give this one another name", name, assignment.Issuer)
-		case slices.Contains(r.Assignments, assignment):
-			return r, nil
+		case same >= 0: // An earlier attempt may have shortened it, and then failed to put that in force.
+			r.Assignments = slices.Clone(r.Assignments)
+			r.Assignments[same] = assignment
+			return r, catalog.FinishRevocation(ctx, g.Executor, KeyScope(name))
 		case len(r.Assignments) >= maxAssignments:
 			return r, fmt.Errorf("an account can have only %d grants; grant roles to groups", maxAssignments)
 		}
@@ -53,10 +70,10 @@ func (g Registry) Revoke(ctx context.Context, name string, assignment access.Ass
 		if err := r.checkIsOwn(); err != nil {
 			return r, err
 		}
-		if !slices.Contains(r.Assignments, assignment) { // An earlier attempt may have been stored, and then failed to be put in force.
+		if !slices.ContainsFunc(r.Assignments, assignment.SameGrant) { // An earlier attempt may have been stored, and then failed to be put in force.
 			return r, cmp.Or(catalog.FinishRevocation(ctx, g.Executor, KeyScope(name)), fmt.Errorf("the account %s has no such grant", name))
 		}
-		r.Assignments = slices.DeleteFunc(slices.Clone(r.Assignments), func(a access.Assignment) bool { return a == assignment })
+		r.Assignments = slices.DeleteFunc(slices.Clone(r.Assignments), assignment.SameGrant)
 		return r, nil
 	})
 }

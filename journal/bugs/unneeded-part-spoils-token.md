@@ -1,0 +1,24 @@
+# unneeded-part-spoils-token: a part that Strake does not need spoiled a token or a key
+
+## How it showed
+
+Two public reports about other programs were tried on 0.8.0. A token whose `groups` held objects, as RFC 9068 recommends, got 401 although its subject had a grant of its own. The message said that it lacked a signature, a subject or an expiry. And an issuer could not be added if the certificate beside its key had a negative serial number, which Go refuses.
+
+## Cause
+
+Both were decoded whole, into the library's types. Any member of another type failed the lot, `jti` and `iat` too.
+
+## Fix
+
+Only what is needed is decoded. A claim that limits a token (`iss`, `aud`, `nbf` and `exp`) must still have its type. One that can only add to its rights (`sub`, `oid`, `tid` and `groups`) counts as absent if it has another. A group may be an object with a `value`.
+A key is cut down to the nine members that a verifier uses before the library sees it.
+
+We thought of reading a number in `groups` as its digits. But groups and subjects share one name space, and issuers that number their groups tend to number their users too.
+
+## Limits
+
+The library also parses a certificate in the header of the token itself, and refuses the token if that fails. The header is signed, so it cannot be cut down, and avoiding this would take a verifier of our own. No issuer is known to send such a token.
+
+## Tests
+
+`TestAClaimOfAnotherTypeSpoilsATokenOnlyIfItLimitsIt` and `TestAKeyIsKeptWhateverItsCertificateIs`.
