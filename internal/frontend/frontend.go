@@ -164,7 +164,7 @@ func (f *Frontend) Meter() *traffic.Meter { return f.server.Meter }
 func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 	accounts := account.Registry{Executor: f.config.Executor, Announce: f.config.Announce, Configured: f.config.Accounts}
 	common, own := properties.New(service.Kind, accounts, f.auth), service.Handle
-	service.Finish = finishingEvenly(common.AddCORSHeaders)
+	service.Finish = common.AddCORSHeaders
 	handle := func(w *rest.Response, r *rest.Request) error {
 		r.Credentials().Clear() // A request that found no memory for its answer is handled again.
 		common.LookUpCORS(r)
@@ -181,7 +181,6 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 	}
 	accounts.Executor = f.router // A secondary takes what its primary has acknowledged, whatever the quota.
 	service.Handle = f.mindingSites(f.confirmingCredentials(handle, service.Codes), service.Codes, accounts)
-	service.Handle = refusingEvenly(service.Handle, service.Codes)
 	return service
 }
 

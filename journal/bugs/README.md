@@ -338,7 +338,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [outside-copy-goes-on](outside-copy-goes-on.md) | A copy from outside fetched for 37 s after its key had been replaced. | fixed |
 | [log-hides-the-key](log-hides-the-key.md) | The access log did not say which key had been refused. | fixed |
 | [other-site-not-audited](other-site-not-audited.md) | The other site's log lacked a failover and a wipe. | fixed |
-| [account-probe](account-probe.md) | The time of a refusal told a stranger whether an account exists. | **a part is open** |
+| [account-probe](account-probe.md) | The time of a refusal told a stranger whether an account exists. | claim withdrawn |
 | [three-racks-lose-coded](three-racks-lose-coded.md) | The manual claimed that coded blobs survive the loss of three racks. | a false claim, withdrawn |
 
 ## Found while those were mended
