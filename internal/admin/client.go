@@ -231,5 +231,5 @@ func (c *Client) Accounts(ctx context.Context) (account.Registry, error) {
 		return account.Registry{}, fmt.Errorf("a key in %s is not base64", ClusterFile)
 	}
 	configured := []account.Account{{Name: c.Cluster.Account, Keys: [][]byte{first, second}}}
-	return account.Registry{Executor: c.Executor(ctx), Announce: account.AnnounceTo(c.Leader, c.Endpoint.Format()), Configured: configured, Random: rand.Reader}, nil
+	return account.Registry{Executor: c.Executor(ctx), Configured: configured, Random: rand.Reader}, nil
 }

@@ -20,7 +20,7 @@ func leadOn(t *testing.T, stored *coordinatortest.Memory, run coordinator.RunID)
 	endpoint, term := rpc.NewEndpoint("leader", rpctest.NewNetwork().Host("leader"), nil), stored.Begin(t.Context())
 	register := account.NewRegisterService(endpoint).Standby()
 	must.Succeed(t, stored.Load(register))
-	register.Lead(term, term.Sync)
+	register.Lead(term)
 	coordinator.AskRun.Serve(endpoint, func(context.Context, rpc.None) (coordinator.RunID, error) { return run, nil })
 	return Cluster{Workers: Workers{Endpoint: endpoint}, Leader: endpoint.Peer("leader")}
 }

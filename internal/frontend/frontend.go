@@ -63,8 +63,6 @@ type Config struct {
 	AccessLog *accesslog.Log    // May be nil.
 	Spans     rest.SpanExporter // May be nil.
 	Log       *slog.Logger
-
-	Announce account.Announcer
 }
 
 // Listeners are where the services are served.
@@ -96,7 +94,7 @@ func New(config Config) *Frontend {
 	}
 	f.auth = auth.New(auth.Config{
 		Executor: executor, Accounts: config.Accounts, CheckAccounts: config.CheckAccounts, AskDecision: config.AskDecision, Rules: newRulesReader(executor).read,
-		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: auth.Format6{Announce: config.Announce},
+		Clock: config.Clock, Log: config.Log,
 	})
 	executor.auth = f.auth
 	f.server.Meter, f.server.Spans = traffic.NewMeter(f.auth.HasSeen), config.Spans
@@ -162,7 +160,7 @@ func (f *Frontend) Meter() *traffic.Meter { return f.server.Meter }
 
 // withCommonParts adds to a service what is the same in all three.
 func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
-	accounts := account.Registry{Executor: f.config.Executor, Announce: f.config.Announce, Configured: f.config.Accounts}
+	accounts := account.Registry{Executor: f.config.Executor, Configured: f.config.Accounts}
 	common, own := properties.New(service.Kind, accounts, f.auth), service.Handle
 	service.Finish = common.AddCORSHeaders
 	handle := func(w *rest.Response, r *rest.Request) error {

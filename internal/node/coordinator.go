@@ -69,7 +69,7 @@ func (p *process) addCoordinator() error {
 				streamManager.Pulse()
 				rangeManager.Pulse()
 			}
-			register.Lead(term, streamManager.Term().Sync) // A version that a rebuild forgot would let a replaced key work on.
+			register.Lead(term)
 			recording := recorder.Start(term, nodeRecords, notebook, rangeManager.Status)
 			go p.remindOfMembership(term.Context())
 			reopener := reopening.Lead(term, decision, func() uint64 {

@@ -121,8 +121,7 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
 		Executor: routes, Format: p.format, Clock: p.endpoint.Clock(), Streams: streams, Admission: p.admission,
-		Announce: account.AnnounceTo(p.leader, p.format),
-		TLS:      p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
+		TLS: p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
 	config.AskBlobHosts = dashboard.AskBlobHosts(p.leader)
 	proxies, err := rest.ParseTrustedProxies(p.config.TrustedProxies)

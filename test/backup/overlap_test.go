@@ -63,7 +63,7 @@ func watching(t *testing.T, c *cluster.Cluster, after func(name string)) backup.
 	own := account.Account{Name: c.Account, Keys: [][]byte{must.Get(base64.StdEncoding.DecodeString(c.Key))}}
 	return backup.Cluster{
 		Workers: backup.Workers{Endpoint: client.Endpoint, Progress: new(backup.Progress)}, Leader: w,
-		Accounts: account.Registry{Executor: w, Announce: account.AnnounceTo(client.Leader, client.Endpoint.Format()), Configured: []account.Account{own}, Random: rand.Reader},
+		Accounts: account.Registry{Executor: w, Configured: []account.Account{own}, Random: rand.Reader},
 	}
 }
 

@@ -8,14 +8,8 @@ var frontendMutations = []mutation{
 	{13, "an idle connection is never closed",
 		one("frontend/httpd/conn.go", "c.coroutine.WakeBy(c.idleUntil)", "")},
 
-	{17, "a front-end of format 6 needs the accounts' range",
-		one("frontend/auth/directory.go", "d.confirm(ctx)", "")},
-
-	{12, "accounts are confirmed though they have changed",
-		one("frontend/auth/directory_format6.go", "highest == old.snapshot.Version", "highest >= old.snapshot.Version")},
-
 	{17, "a front-end needs the accounts' range",
-		one("frontend/auth/directory_format6.go", "return !d.format.Finalized() && max(", "return max(")},
+		one("frontend/auth/directory.go", "return v.accounts != nil }", "return v.accounts != nil && time.Since(v.loaded) < 27*time.Second }")},
 
 	{12, "a command carries no credentials",
 		one("frontend/credential/checker.go", "request.Credentials = append(request.Credentials, version.guard())", "")},
@@ -29,8 +23,8 @@ var frontendMutations = []mutation{
 	{12, "a download is not confirmed",
 		one("frontend/auth/revocation.go", "return a.checker.ConfirmAgain(credentials)", "_ = credentials\nreturn nil")},
 
-	{12, "a copy of the keys from before finalize is trusted",
-		one("frontend/auth/directory.go", "if v.finalized {", "if true {")},
+	{12, "a group outlasts its token in a user delegation key",
+		one("frontend/auth/delegated_groups.go", "return overrun <= a.DelegateFor", "return true")},
 
 	{12, "a signature's expiry is not checked after a pause",
 		one("frontend/credential/credential.go", "v.LapsesAt != 0 && jumped >= v.LapsesAt", "false")},

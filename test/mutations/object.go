@@ -76,8 +76,8 @@ var objectMutations = []mutation{
 	{12, "a queue does not compare the version of its rules",
 		one("object/queue/rules.go", "c.Version != RulesVersion(p.Access)", "c.Version == 0 && len(p.Metadata) == 0")},
 
-	{12, "the coordinators confirm old keys after finalize",
-		one("object/account/register_format6.go", "if r.service.endpoint.Format().Finalized() {", "if false {")},
+	{12, "a restore keeps the keys that old files have seeded",
+		one("object/account/import.go", "r.Keys[slot], r.Seeded[slot] = nil, false", "r.Seeded[slot] = false")},
 
 	{19, "a write does not depend on what its request has read",
 		one("object/blob/precondition.go", "p.state != stateOf(now) {", "false {")},

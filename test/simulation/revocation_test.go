@@ -80,7 +80,7 @@ func (v *revoker) replacePolicy(ctx context.Context, f *front) {
 // use sends a command, or only an empty read, by a grant. The command may be for any generation of the table.
 func (v *revoker) use(ctx context.Context, f *front, g *grant) {
 	_, buriedTo := v.names.generations()
-	checker, held := credential.NewChecker(f.executor, f.endpoint.Format(), f.endpoint.Clock()), new(credential.Set)
+	checker, held := credential.NewChecker(f.executor, f.endpoint.Clock()), new(credential.Set)
 	held.Add(&credential.Credential{Source: g}, g.version)
 	var err error
 	if command := oneOf(v.random, readLedger, writeLedger, nil); command == nil {

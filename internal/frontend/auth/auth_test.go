@@ -18,8 +18,6 @@ import (
 	"time"
 
 	"strake/internal/clock"
-	"strake/internal/coordinator/coordinatortest"
-	"strake/internal/format"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
 	"strake/internal/object/account"
@@ -28,7 +26,6 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
-	"strake/internal/rpc/rpctest"
 )
 
 var development = account.Development()
@@ -39,40 +36,26 @@ type world struct {
 	t          *testing.T
 	store      *objecttest.Store
 	registry   account.Registry
-	gate       *format.Gate
 	clock      *clock.Deadline
 	unheard    atomic.Int64 // How far the front-end's deadline clock is behind.
 	cutOff     atomic.Bool  // The accounts' range is out of reach.
 	isolated   atomic.Bool  // So is every other.
 	leaderless atomic.Bool
-	announce   account.Announcer
 	rules      access.Rules // Of everything named "box".
 }
 
-func inWorld(t *testing.T, test func(*testing.T, *world)) { inWorldOf(t, format.Newest, test) }
-
-func inWorldOf(t *testing.T, version format.Version, test func(*testing.T, *world)) {
+func inWorld(t *testing.T, test func(*testing.T, *world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{t: t, store: objecttest.NewStore(), gate: format.NewGate(version), clock: clock.NewDeadline(clock.Source{})}
+		w := &world{t: t, store: objecttest.NewStore(), clock: clock.NewDeadline(clock.Source{})}
 		time.Sleep(time.Until(w.store.Now()))
-		w.announce = newAnnouncer(t, w.gate)
-		w.registry = account.Registry{Executor: w.store, Announce: w.announce, Configured: []account.Account{development}, Random: rand.Reader}
+		w.registry = account.Registry{Executor: w.store, Configured: []account.Account{development}, Random: rand.Reader}
 		w.Authorizer = New(Config{
-			Executor: w, Accounts: w.registry.Configured, Rules: w.lookUp, Format: w.gate, Clock: w.clock, Log: slog.New(slog.DiscardHandler),
-			Format6: Format6{Announce: w.confirm},
+			Executor: w, Accounts: w.registry.Configured, Rules: w.lookUp, Clock: w.clock, Log: slog.New(slog.DiscardHandler),
 		})
 		go w.Run(t.Context())
 		synctest.Wait()
 		test(t, w)
 	})
-}
-
-func newAnnouncer(t *testing.T, gate *format.Gate) account.Announcer {
-	endpoint := rpc.NewEndpoint("leader", rpctest.NewNetwork().Host("leader"), nil)
-	endpoint.SetFormat(gate)
-	term := new(coordinatortest.Memory).Begin(t.Context())
-	account.NewRegisterService(endpoint).Standby().Lead(term, term.Sync)
-	return account.AnnounceTo(endpoint.Peer("leader"), gate)
 }
 
 // pause lets time pass everywhere but on the front-end's machine, whose deadline clock catches up with the next reply.
@@ -94,13 +77,6 @@ func (w *world) Execute(ctx context.Context, command *partition.Command, request
 	}
 	w.store.Advance(max(0, time.Since(w.store.Now())))
 	return w.store.Execute(ctx, command, request)
-}
-
-func (w *world) confirm(ctx context.Context, version uint64) (uint64, error) {
-	if w.leaderless.Load() {
-		return 0, rpc.Errorf(rpc.Unreachable, "no coordinator leads")
-	}
-	return w.announce(ctx, version)
 }
 
 // lookUp versions the rules as a queue does, so that a test need only assign to them.

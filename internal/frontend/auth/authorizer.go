@@ -25,7 +25,6 @@ import (
 	"sync"
 
 	"strake/internal/clock"
-	"strake/internal/format"
 	"strake/internal/frontend/credential"
 	"strake/internal/frontend/recent"
 	"strake/internal/frontend/rest"
@@ -65,10 +64,8 @@ type Config struct {
 	// Rules looks up a resource's rules. One that does not exist has none. An anonymous look-up is not charged to the account.
 	Rules func(ctx context.Context, of Resource, anonymous bool) (Rules, error)
 
-	Format  *format.Gate    // Nil for the newest.
-	Clock   *clock.Deadline // The process's. Nil for one that never jumps.
-	Log     *slog.Logger
-	Format6 Format6
+	Clock *clock.Deadline // The process's. Nil for one that never jumps.
+	Log   *slog.Logger
 }
 
 // Authorizer authenticates requests, while Run runs.
@@ -90,7 +87,7 @@ func New(config Config) *Authorizer {
 	return &Authorizer{
 		directory: d,
 		fetcher:   keyFetcher{directory: d},
-		checker:   credential.NewChecker(config.Executor, config.Format, config.Clock),
+		checker:   credential.NewChecker(config.Executor, config.Clock),
 		policies:  newRulesCache(config, false),
 		public:    newRulesCache(config, true),
 	}
@@ -108,11 +105,8 @@ func (a *Authorizer) Run(ctx context.Context) {
 // Ready reports whether the accounts are known, and the front-end has lately reached some range.
 func (a *Authorizer) Ready() bool {
 	d := a.directory
-	return d.usable(d.current.Load()) && (!d.format.Finalized() || d.contact.isRecent())
+	return d.current.Load().isUsable() && d.contact.isRecent()
 }
-
-// Finalized reports whether the cluster has format 7, and so whether a copy that is asked for now can be revoked by its version.
-func (a *Authorizer) Finalized() bool { return a.directory.format.Finalized() }
 
 // Accounts returns the names of the accounts, as last seen.
 func (a *Authorizer) Accounts() []string { return a.directory.current.Load().names }

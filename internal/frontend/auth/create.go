@@ -27,7 +27,7 @@ func (a *Authorizer) Create(ctx context.Context, request partition.Request, send
 		if rpc.CodeOf(err) != rpc.Stale {
 			return reply, err
 		}
-		if err = v.snapshot.Overtake(ctx, d.executor, d.format6.Announce); err == nil {
+		if err = v.snapshot.Overtake(ctx, d.executor); err == nil {
 			_, err = d.refresh(ctx)
 		}
 		if err != nil {

@@ -35,10 +35,8 @@ var errJumped = rpc.Errorf(rpc.Unavailable, "the deadline clock jumped while the
 type directory struct {
 	executor   partition.Executor
 	configured []account.Account
-	format     *format.Gate
 	clock      *clock.Deadline
 	log        *slog.Logger
-	format6    Format6
 	check      func(context.Context, account.Snapshot) error
 
 	current   atomic.Pointer[view]
@@ -48,13 +46,10 @@ type directory struct {
 	decisions decisions
 }
 
-// view is the accounts as they were at some time after asked.
+// view is the accounts as they were at some time after it was asked for.
 type view struct {
-	ask       uint64 // Its place among the directory's asks.
-	asked     time.Time
-	finalized bool // The cluster had format 7 by then.
-	replaced  chan struct{}
-	viewAge
+	ask      uint64 // Its place among the directory's asks.
+	replaced chan struct{}
 
 	// The snapshot's time is counted on from when it was asked for, and from what the deadline clock's Jumped said then.
 	loaded time.Time
@@ -97,14 +92,14 @@ type keyring struct {
 
 func newDirectory(config Config) *directory {
 	d := &directory{
-		executor: config.Executor, configured: config.Accounts, format: config.Format, clock: config.Clock, log: config.Log,
-		format6: config.Format6, check: config.CheckAccounts, wanted: make(chan struct{}, 1), decisions: decisions{ask: config.AskDecision},
+		executor: config.Executor, configured: config.Accounts, clock: config.Clock, log: config.Log,
+		check: config.CheckAccounts, wanted: make(chan struct{}, 1), decisions: decisions{ask: config.AskDecision},
 	}
 	d.current.Store(&view{replaced: make(chan struct{})})
 	return d
 }
 
-func (d *directory) usable(v *view) bool { return v.accounts != nil && !d.hasExpired(v) }
+func (v *view) isUsable() bool { return v.accounts != nil }
 
 func (d *directory) run(ctx context.Context) {
 	for failing := false; ; {
@@ -117,9 +112,6 @@ func (d *directory) run(ctx context.Context) {
 		}
 		failing = err != nil
 		if failing {
-			d.confirm(ctx)
-		}
-		if failing && d.format.Finalized() {
 			d.contact.probe(ctx, d.executor)
 		}
 		if wait.Sleep(ctx, loadPause) != nil {
@@ -139,11 +131,8 @@ func (d *directory) run(ctx context.Context) {
 // load waits as long as any command does. New keys depend on it, so it must not
 // be the first thing to fail when the cluster is slow.
 func (d *directory) load(ctx context.Context) error {
-	old, now := d.current.Load(), time.Now()
-	fresh := &view{
-		ask: d.asks.Add(1), asked: now, finalized: d.format.Finalized(), replaced: make(chan struct{}), viewAge: d.newViewAge(),
-		loaded: now, jumped: d.clock.Jumped(), index: old.index,
-	}
+	old := d.current.Load()
+	fresh := &view{ask: d.asks.Add(1), replaced: make(chan struct{}), loaded: time.Now(), jumped: d.clock.Jumped(), index: old.index}
 	var err error
 	fresh.snapshot, err = account.Load(ctx, d.executor, old.snapshot)
 	if err != nil {
@@ -152,7 +141,7 @@ func (d *directory) load(ctx context.Context) error {
 	if d.clock.Jumped()-fresh.jumped > partition.JumpTolerance { // The snapshot's time may or may not include the jump.
 		return errJumped
 	}
-	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version || fresh.finalized != old.finalized || fresh.snapshot.Format() != old.snapshot.Format() {
+	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version || fresh.snapshot.Format() != old.snapshot.Format() {
 		if d.check != nil {
 			if err := d.check(ctx, fresh.snapshot); err != nil {
 				return err
@@ -208,9 +197,7 @@ func (v *view) newKeyring(a account.Account, earlier map[account.KeyDigest]*keyU
 		}
 		ring.assignments[given.Issuer][given.Subject] = append(ring.assignments[given.Issuer][given.Subject], given)
 	}
-	if v.finalized {
-		ring.version = credential.Version{Scope: account.KeyScope(a.Name), Number: v.snapshot.Version}
-	}
+	ring.version = credential.Version{Scope: account.KeyScope(a.Name), Number: v.snapshot.Version}
 	for slot, secret := range a.Keys {
 		if len(secret) > 0 {
 			k, digest := newKey(secret, ring.version), account.DigestOf(a.Name, secret)
@@ -223,7 +210,7 @@ func (v *view) newKeyring(a account.Account, earlier map[account.KeyDigest]*keyU
 
 // latest returns a view that is usable. With fresh, it is one that was asked for after the call began.
 func (d *directory) latest(ctx context.Context, fresh bool) (*view, error) {
-	if v := d.current.Load(); !fresh && d.usable(v) {
+	if v := d.current.Load(); !fresh && v.isUsable() {
 		return v, nil
 	}
 	return d.refresh(ctx)
@@ -240,7 +227,7 @@ func (d *directory) verify(r *rest.Request, by string, matches func(*key) bool) 
 		}
 		return matched
 	}
-	if v := d.current.Load(); d.usable(v) {
+	if v := d.current.Load(); v.isUsable() {
 		if k := v.verify(r, signed); k != nil {
 			return k, nil
 		}

@@ -21,7 +21,7 @@ func (u *keyUse) note(now time.Time) {
 	}
 }
 
-// StoreKeyUse stores the uses of keys that have not been stored yet. It does nothing before format 7.
+// StoreKeyUse stores the uses of keys that have not been stored yet.
 func (a *Authorizer) StoreKeyUse(ctx context.Context) error {
 	uses, news := a.directory.current.Load().uses, map[account.KeyDigest]int64{}
 	for digest, use := range uses {
@@ -29,7 +29,7 @@ func (a *Authorizer) StoreKeyUse(ctx context.Context) error {
 			news[digest] = seen
 		}
 	}
-	if len(news) == 0 || !a.Finalized() {
+	if len(news) == 0 {
 		return nil
 	}
 	if err := account.NoteUse(ctx, a.directory.executor, news); err != nil {

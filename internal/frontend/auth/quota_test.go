@@ -38,7 +38,7 @@ func (w *world) runWarden(capacityBytes int64, held *atomic.Int64, adjust ...fun
 	}
 	endpoint := rpc.NewEndpoint("leader", rpctest.NewNetwork().Host("leader"), nil)
 	term := new(coordinatortest.Memory).Begin(w.t.Context())
-	account.NewRegisterService(endpoint).Standby().Lead(term, term.Sync)
+	account.NewRegisterService(endpoint).Standby().Lead(term)
 	stream.Status.Serve(endpoint, func(context.Context, rpc.None) (stream.ClusterStatus, error) {
 		return stream.ClusterStatus{FreeCapacityKnown: true, FreeCapacityBytes: capacityBytes, Nodes: []stream.NodeStatus{{UsedBytes: held.Load()}}}, nil
 	})

@@ -90,17 +90,11 @@ func (a *Authorizer) Execute(ctx context.Context, credentials *credential.Set, r
 
 // Confirm comes before the answer to a request that has changed nothing. If it fails, that answer must not be given.
 func (a *Authorizer) Confirm(r *rest.Request) error {
-	if !a.Finalized() {
-		return nil
-	}
 	return a.checker.ConfirmAll(r.Context(), r.Credentials())
 }
 
 // ConfirmOptional fails unless an optional credential of the request is still current, or has been looked up again.
 func (a *Authorizer) ConfirmOptional(r *rest.Request, c *credential.Credential) error {
-	if !a.Finalized() {
-		return nil
-	}
 	return a.checker.Confirm(r.Context(), c)
 }
 
@@ -109,9 +103,6 @@ func (a *Authorizer) ConfirmOptional(r *rest.Request, c *credential.Credential) 
 func (a *Authorizer) GuardDownload(r *rest.Request, length int64) (recheck func() error) {
 	if credentials := r.Credentials(); r.MayLast() {
 		r.Guard(func() error {
-			if !a.Finalized() {
-				return nil
-			}
 			return a.checker.ConfirmAgain(credentials)
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
 	"strake/internal/rpc"
@@ -37,9 +36,6 @@ func (w *world) recheck(r *rest.Request) string {
 			return codeOf(err)
 		}
 	}
-	if !w.Finalized() {
-		return ""
-	}
 	return codeOf(w.checker.ConfirmAgain(r.Credentials()))
 }
 
@@ -70,19 +66,14 @@ func TestWhatStopsARequestThatIsUnderWay(t *testing.T) {
 		"its container stays public":             {byNothing, rotate(0), ""},
 		"its container goes private":             {byNothing, func(w *world) { w.rules.Public = access.Private }, denied},
 	} {
-		for _, version := range []format.Version{format.Oldest, format.Newest} {
-			if version == format.Oldest && (name == "the keys cannot be read" || name == "no range can be asked") {
-				continue // TestInFormat6ATransferStopsWhenNothingCanBeRead has these.
+		inWorld(t, func(t *testing.T, w *world) {
+			r := w.underWay(tc.credential)
+			tc.change(w)
+			time.Sleep(2 * time.Hour)
+			if got := w.recheck(r); got != tc.want {
+				t.Errorf("%s: got %q, want %q", name, got, tc.want)
 			}
-			inWorldOf(t, version, func(t *testing.T, w *world) {
-				r := w.underWay(tc.credential)
-				tc.change(w)
-				time.Sleep(2 * time.Hour)
-				if got := w.recheck(r); got != tc.want {
-					t.Errorf("format %d, %s: got %q, want %q", version, name, got, tc.want)
-				}
-			})
-		}
+		})
 	}
 }
 

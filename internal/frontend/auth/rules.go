@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"strake/internal/frontend/credential"
 	"strake/internal/frontend/recent"
@@ -22,7 +21,7 @@ var (
 // Rules are a resource's access rules, as its owner had them at one time.
 type Rules struct {
 	access.Rules
-	Scope   *access.Scope // Nil in a copy that was asked for before the cluster had format 7.
+	Scope   *access.Scope
 	Version uint64
 }
 
@@ -30,12 +29,7 @@ type Rules struct {
 // is safe because each command carries the rules' version. Only the account's owner can make an answer last.
 func newRulesCache(config Config, anonymous bool) *recent.Cache[Resource, Rules] {
 	cache := recent.New(func(ctx context.Context, of Resource) (Rules, error) {
-		finalized := config.Format.Finalized()
-		rules, err := config.Rules(ctx, of, anonymous)
-		if !finalized {
-			rules.Scope = nil
-		}
-		return rules, err
+		return config.Rules(ctx, of, anonymous)
 	}, func(of Resource) string { return of.Account })
 	cache.Lasting = func(r Rules) bool { return r.Scope != nil && (r.Public != access.Private || len(r.Policies) > 0) }
 	return cache
@@ -50,7 +44,6 @@ type ruling struct {
 	of         Resource
 	own        access.Policy // The terms that the signature itself gives. Zero for public access.
 	admittedBy credential.Version
-	lookedUpAt time.Time // When the rules were last found to admit the request.
 
 	mu     sync.Mutex
 	public access.Public
@@ -88,7 +81,7 @@ func (g *ruling) cache() *recent.Cache[Resource, Rules] {
 func (g *ruling) LookUp(ctx context.Context, old credential.Version, fresh bool) (credential.Version, error) {
 	if !fresh {
 		rules, isFresh, err := g.cache().Get(ctx, g.of)
-		if err != nil && g.mayGoOnUnseen(old) {
+		if err != nil && old.Scope != nil { // A request that has been admitted goes on, since owners check its version.
 			return old, nil
 		}
 		if err != nil {
@@ -106,11 +99,6 @@ func (g *ruling) LookUp(ctx context.Context, old credential.Version, fresh bool)
 	return g.adopt(ctx, rules, old, true)
 }
 
-// mayGoOnUnseen reports whether a request that has been admitted may go on while its rules cannot be read.
-func (g *ruling) mayGoOnUnseen(old credential.Version) bool {
-	return old.Scope != nil || mayGoOnUnseenInFormat6(g.lookedUpAt)
-}
-
 // adopt has the request go by a version of the rules, unless that takes away what it has relied on.
 func (g *ruling) adopt(ctx context.Context, rules Rules, old credential.Version, fresh bool) (credential.Version, error) {
 	version := credential.Version{Scope: rules.Scope, Number: rules.Version, LapsesAt: old.LapsesAt}
@@ -125,7 +113,7 @@ func (g *ruling) adopt(ctx context.Context, rules Rules, old credential.Version,
 			return old, err
 		}
 	}
-	g.public, g.terms, g.fresh, g.lookedUpAt = rules.Public, terms, g.fresh || fresh, time.Now()
+	g.public, g.terms, g.fresh = rules.Public, terms, g.fresh || fresh
 	return version, nil
 }
 

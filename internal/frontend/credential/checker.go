@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"strake/internal/clock"
-	"strake/internal/format"
 	"strake/internal/frontend/recent"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -30,7 +29,6 @@ var errChurn = rpc.Errorf(rpc.Unavailable, "the request's credentials are changi
 // Checker has owners check the credentials of a front-end's requests.
 type Checker struct {
 	executor   partition.Executor
-	format     *format.Gate
 	clock      *clock.Deadline
 	emptyReads *recent.Cache[emptyRead, struct{}]
 }
@@ -53,8 +51,8 @@ func (r emptyRead) payer() string {
 }
 
 // NewChecker makes a Checker that sends its empty reads to executor.
-func NewChecker(executor partition.Executor, gate *format.Gate, deadlines *clock.Deadline) *Checker {
-	k := &Checker{executor: executor, format: gate, clock: deadlines}
+func NewChecker(executor partition.Executor, deadlines *clock.Deadline) *Checker {
+	k := &Checker{executor: executor, clock: deadlines}
 	k.emptyReads = recent.New(k.sendEmptyRead, emptyRead.payer)
 	return k
 }
@@ -69,9 +67,6 @@ type carried struct {
 // with the refusal of the credential's Source, joined with a failure that was not applied.
 func (k *Checker) Execute(ctx context.Context, set *Set, router partition.Executor, command *partition.Command, request partition.Request) ([]byte, error) {
 	set.noteUse()
-	if !k.format.Finalized() {
-		return executeFormat6(ctx, router, command, request)
-	}
 	for range maxAttempts {
 		var space [4]carried
 		sent, err := k.attach(ctx, set, &request, space[:0])
@@ -178,7 +173,7 @@ func (k *Checker) ConfirmAll(ctx context.Context, set *Set) error {
 }
 
 // Confirm fails unless the credential still admitted its request at some time after that arrived. It sends
-// an empty read if no command has shown that already. The cluster must have format 7.
+// an empty read if no command has shown that already.
 func (k *Checker) Confirm(ctx context.Context, c *Credential) error {
 	version, confirmed := c.current()
 	switch {

@@ -41,7 +41,7 @@ func (o *owner) Execute(_ context.Context, _ *partition.Command, request partiti
 
 // writeRow sends a command whose key lies in the memory that it gives up, as that of a table's write does.
 func (o *owner) writeRow(t *testing.T, admittedBy uint64) (*Checker, *Set) {
-	checker, set := NewChecker(o, nil, clock.NewDeadline(clock.Source{})), new(Set)
+	checker, set := NewChecker(o, clock.NewDeadline(clock.Source{})), new(Set)
 	set.Add(&Credential{Source: o}, Version{Scope: keyScope, Number: admittedBy})
 	memory := []byte("acme/table/rows/1/p")
 	must.Get(checker.Execute(t.Context(), set, o, &partition.Command{Effect: partition.Writes}, partition.Request{Key: memory, Recycle: memory}))
@@ -83,7 +83,7 @@ func (s *slowRefusal) LookUp(_ context.Context, old Version, _ bool) (Version, e
 func TestCommandsThatAreRejectedTogetherShareARefusalOrLeaveInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o, source, set := &owner{version: 2}, new(slowRefusal), new(Set)
-		checker := NewChecker(o, nil, clock.NewDeadline(clock.Source{}))
+		checker := NewChecker(o, clock.NewDeadline(clock.Source{}))
 		set.Add(&Credential{Source: source}, Version{Scope: keyScope, Number: 1})
 		send := func(ctx context.Context) error {
 			_, err := checker.Execute(ctx, set, o, access.EmptyRead, partition.Request{Key: []byte("acme")})

@@ -5,7 +5,7 @@
 // range rejects a version below its minimum, which a change raises before it returns (see catalog.BeginRevocation).
 // The credential is then looked up again, and the command is resent if the request is still allowed.
 //
-// Invariants, once the cluster has format 7:
+// Invariants:
 //  1. A command carries the version of each of its request's credentials whose scope covers its key.
 //  2. A credential is confirmed only by an owner that was asked after the request arrived.
 //  3. Neither rests on a clock. Only the expiry of a signature does, and it is checked again whenever the
@@ -25,8 +25,7 @@ import (
 
 // Version names the copy of a credential that admits a request.
 type Version struct {
-	// Scope is nil for a copy that was read before the cluster had format 7. The minimum
-	// versions say nothing about such a copy, since a change made before then may have raised none.
+	// Scope is nil if there is no copy yet. No command goes by such a version.
 	Scope  *access.Scope
 	Number uint64
 

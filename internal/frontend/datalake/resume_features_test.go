@@ -205,8 +205,7 @@ func TestTheEventsOfARenameThatIsFinishedLaterCallItOne(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fill("old/a")
 		w.interruptRename()
-		announce := func(_ context.Context, version uint64) (uint64, error) { return version, nil }
-		registry := account.Registry{Executor: w, Announce: announce, Configured: []account.Account{account.Development()}}
+		registry := account.Registry{Executor: w, Configured: []account.Account{account.Development()}}
 		must.Get(registry.Subscribe(w.Context(), w.lake.Account, "http://localhost", account.Subscription{Name: "all", Container: "lake", Queue: "jobs"}))
 		var changes atomic.Int64
 		w.otherFrontend(watched{w, func(_ context.Context, command *partition.Command, request partition.Request) error {

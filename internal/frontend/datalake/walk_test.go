@@ -1,7 +1,6 @@
 package datalake
 
 import (
-	"context"
 	"crypto/rand"
 	"net/http"
 	"slices"
@@ -157,8 +156,7 @@ func TestWhatHadoopHasCopiedStaysLockedThroughALongPause(t *testing.T) {
 func TestALongDeleteStopsWhenItsKeyIsReplaced(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fillSlowly()
-		announce := func(_ context.Context, version uint64) (uint64, error) { return version, nil }
-		registry := account.Registry{Executor: w, Announce: announce, Configured: []account.Account{account.Development()}, Random: rand.Reader}
+		registry := account.Registry{Executor: w, Configured: []account.Account{account.Development()}, Random: rand.Reader}
 		time.AfterFunc(5*time.Second, func() { must.Get(registry.Rotate(w.Context(), w.lake.Account, 0)) })
 		w.expect(http.StatusInternalServerError, "DELETE old?recursive=true", "")
 		if left := len(w.names("old")); left == 0 || left == slowFiles {

@@ -9,7 +9,6 @@
 //     front-end has forgotten an earlier one of that name.
 //  3. The emulator's well-known key is good on loopback only, unless the configuration exposes it.
 //  4. Once a change that takes a key or a role away has succeeded, no range runs a command that only that admitted.
-//     Until format 7, the rows never have a version that was not first announced to the coordinators.
 //  5. A deleted account holds nothing.
 //  6. Where an account takes no writes, only its primary changes its keys and settings, unless an operator renews its access.
 //  7. After a loss of data an account admits nobody, until an operator has chosen to keep its access or to renew it.
@@ -41,7 +40,6 @@ type Account struct {
 
 	ExposeEmulatorKey bool `cbor:"ExposeEmulatorKey"`
 
-	// These need format 7.
 	RowRules         []RowRule           `cbor:"RowRules,omitempty"`
 	Assignments      []access.Assignment `cbor:"Assignments,omitempty"`
 	RefusesKeys      bool                `cbor:"RefusesKeys,omitempty"`
@@ -53,8 +51,8 @@ type Account struct {
 	// RefusedKeys are those of its configuration by which a front-end of 0.8.0 admits nobody. Only its own answer has any.
 	RefusedKeys []fingerprint `cbor:"RefusedKeys,omitempty"`
 
-	Grantors []Grantor `cbor:"Grantors,omitempty"` // It needs format 8.
-	Offsets  Offsets   `cbor:"Offsets,omitempty"`  // Of all its rows. Only a backup and the other site are given them, from format 8.
+	Grantors []Grantor `cbor:"Grantors,omitempty"`
+	Offsets  Offsets   `cbor:"Offsets,omitempty"` // Of all its rows. Only a backup and the other site are given them.
 
 	Memberships []Membership `cbor:"Memberships,omitempty"`
 }
@@ -90,7 +88,6 @@ type record struct {
 	Protected  int64           `cbor:"Protected"` // When that was last set, in Unix nanoseconds of run time.
 	Rules      []blob.Rule     `cbor:"Rules"`
 
-	// These need format 7.
 	RowRules         []RowRule           `cbor:"RowRules,omitempty"`
 	Assignments      []access.Assignment `cbor:"Assignments,omitempty"`
 	RefusesKeys      bool                `cbor:"RefusesKeys,omitempty"`
@@ -102,11 +99,10 @@ type record struct {
 	FollowedVersion  uint64              `cbor:"FollowedVersion,omitempty"`
 	Issuers          []oidc.Issuer       `cbor:"Issuers,omitempty"` // Only issuersRecord has any.
 
-	// These need format 8.
 	AccessVersion uint64    `cbor:"AccessVersion,omitempty"` // Only 0.8.0 reads it. See accessVersionOf.
 	Confirmed     uint64    `cbor:"Corrections,omitempty"`   // See Snapshot.IsClosed. It never falls. 0.8.0 keeps it, and counts small numbers here.
 	Grantors      []Grantor `cbor:"Grantors,omitempty"`
-	Offsets       Offsets   `cbor:"Offsets,omitempty"`    // Of the rows that other clusters have written. They need format 8.
+	Offsets       Offsets   `cbor:"Offsets,omitempty"`    // Of the rows that other clusters have written.
 	ImportedBy    string    `cbor:"ImportedBy,omitempty"` // The last restore that gave it a backup's settings.
 	KeyedBy       string    `cbor:"KeyedBy,omitempty"`    // The last that gave it an operator's keys.
 
@@ -140,8 +136,8 @@ type Snapshot struct {
 	decided     Decision // See Given.
 }
 
-// Format is the cluster's as far as the rows' owner knew, for a caller that knows it to be at least 7.
-func (s Snapshot) Format() format.Version { return max(s.format, format.V7) }
+// Format is the cluster's as far as the rows' owner knew. An owner that does not say, at another site, has format 7 at most.
+func (s Snapshot) Format() format.Version { return max(s.format, 7) }
 
 // Accounts returns the accounts in the order of their names. A configured one counts until its row has been seeded.
 func (s Snapshot) Accounts(configured []Account) []Account {
@@ -213,13 +209,8 @@ func (s Snapshot) AsOf() time.Time { return s.now.Add(s.offset) }
 // Offset is how far the cluster's calendar was ahead of run time. After a step back, AsOf is further ahead than that.
 func (s Snapshot) Offset() time.Duration { return s.present.Sub(s.now) }
 
-// Lead is the partition.Lead of the rows' range, by which Offset is short for a range that has none. It is zero before format 8.
-func (s Snapshot) Lead() time.Duration {
-	if s.Format() < format.V8 {
-		return 0
-	}
-	return s.lead
-}
+// Lead is the partition.Lead of the rows' range, by which Offset is short for a range that has none.
+func (s Snapshot) Lead() time.Duration { return s.lead }
 
 // Present is as partition.Tx gave it when the rows were read.
 func (s Snapshot) Present() (now time.Time, uncertainty time.Duration) {

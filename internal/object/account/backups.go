@@ -31,7 +31,8 @@ type BackupNote struct {
 	Listed []string `cbor:"Listed"` // All that the place has, in order.
 }
 
-func (r *Register) applyBackups(op coordinator.Op) error {
+// Apply implements coordinator.Follower. It passes over other keys, such as accounts/version, which format 6 has left.
+func (r *Register) Apply(op coordinator.Op) error {
 	place, ok := strings.CutPrefix(op.Key, backupsPrefix)
 	if !ok {
 		return nil

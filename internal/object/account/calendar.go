@@ -103,7 +103,7 @@ func (w *calendarWatch) review(ctx context.Context, g Registry, s Snapshot) erro
 	}
 	w.risenAt = time.Time{}
 	history = history.endedAt(s.now).join(Offsets{{stillOpen, w.least}})
-	return s.store(ctx, g.Executor, g.Announce, record{Name: calendarRecord, Amends: true, Offsets: history}) // A record that amends makes no account.
+	return s.store(ctx, g.Executor, record{Name: calendarRecord, Amends: true, Offsets: history}) // A record that amends makes no account.
 }
 
 // NoteOffset comes before a step of the calendar. It stores a fall of the offset that the leader has yet to see.

@@ -36,7 +36,7 @@ func (g Registry) doubt(ctx context.Context, isWrong func(Snapshot) bool) error 
 		if presumed := s.confirmedForAll(); err != nil || s.Format() >= format.V9 || presumed == 0 || presumed%partition.LossStride != 0 || !isWrong(s) {
 			return err
 		}
-		err = s.store(ctx, g.Executor, g.Announce, record{Name: everyAccount, Amends: true})
+		err = s.store(ctx, g.Executor, record{Name: everyAccount, Amends: true})
 		if _, overtaken := errors.AsType[*partition.Refusal](err); !overtaken {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"strake/internal/format"
@@ -63,10 +64,7 @@ func runLoad(tx partition.Tx, request partition.Request) ([]byte, error) {
 	reply := wire.AppendInt(wire.AppendUint(nil, version), tx.RunTime().UnixNano())
 	present, uncertainty := tx.Present()
 	reply = wire.AppendInt(wire.AppendInt(reply, present.UnixNano()), int64(uncertainty))
-	// A build that knows only format 6 fails on this item. So it neither admits by a row that it does not understand, nor stores one.
-	if offset := tx.Now().Sub(tx.RunTime()); offset != 0 || tx.Format().Finalized() {
-		reply = wire.AppendBytes(reply, wire.AppendInt([]byte{offsetMark}, int64(offset)))
-	}
+	reply = wire.AppendBytes(reply, wire.AppendInt([]byte{offsetMark}, int64(tx.Now().Sub(tx.RunTime()))))
 	rows := keys.Prefixed(rowKey(recordRows))
 	if paged {
 		reply = wire.AppendBytes(reply, wire.AppendInt(wire.AppendInt([]byte{formatMark}, int64(tx.Format().Version())), int64(partition.Lead(tx))))
@@ -135,19 +133,27 @@ func Load(ctx context.Context, executor partition.Executor, known Snapshot) (Sna
 		case err != nil:
 			return Snapshot{}, err
 		case s.Version == known.Version:
-			s.records = known.records
-			return s, nil
+			return s.with(known.records), nil
 		case from != "" && s.Version != earlier.Version:
 			earlier, from, attempts = Snapshot{}, "", attempts+1
 			continue
 		}
 		s.records = append(earlier.records, s.records...)
 		if next == "" {
-			return s, nil
+			return s.with(s.records), nil
 		}
 		earlier, from = s, next
 	}
 	return Snapshot{}, errKeepsChanging
+}
+
+// with gives the snapshot its rows. Their owner may have yet to hear of a format that they already have.
+func (s Snapshot) with(records []record) Snapshot {
+	s.records = records
+	if s.format < format.V9 && slices.ContainsFunc(records, func(r record) bool { return len(r.FormerKeys) > 0 || r.Seeded != [KeyCount]bool{} }) {
+		s.format = format.V9
+	}
+	return s
 }
 
 func loadPage(ctx context.Context, executor partition.Executor, known uint64, from string) (s Snapshot, next string, err error) {
@@ -177,10 +183,7 @@ func loadPage(ctx context.Context, executor partition.Executor, known uint64, fr
 	return s, next, r.Err()
 }
 
-func (s Snapshot) store(ctx context.Context, executor partition.Executor, announce Announcer, r record) error {
-	if err := announce.ahead(ctx, s.Version+1); err != nil {
-		return err
-	}
+func (s Snapshot) store(ctx context.Context, executor partition.Executor, r record) error {
 	_, err := executor.Execute(ctx, store, partition.Request{
 		Key:  rowKey(recordRows + r.Name),
 		Args: wire.AppendUint(nil, s.Version),

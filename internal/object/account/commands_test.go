@@ -7,10 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/rpc"
-	"strake/internal/wire"
 )
 
 // storeLarge stores rows of random sizes that come to about so many bytes, and returns their names in order.
@@ -18,7 +16,7 @@ func storeLarge(t *testing.T, g Registry, random *rand.Rand, total int) (names [
 	s, err := Load(t.Context(), g.Executor, Snapshot{})
 	for expect(t, err, ""); total > 0; s.Version++ {
 		r := record{Name: fmt.Sprintf("tenant%03d", len(names)), CopySources: []string{strings.Repeat("x", random.IntN(2<<20))}}
-		expect(t, s.store(t.Context(), g.Executor, nil, r), "")
+		expect(t, s.store(t.Context(), g.Executor, r), "")
 		names, total = append(names, r.Name), total-len(r.CopySources[0])
 	}
 	return names
@@ -32,7 +30,7 @@ func TestAccountsOfAnySizeAreLoadedAtOneVersion(t *testing.T) {
 		rows.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
 			if pages++; pages == 2 { // A row that has been read already changes.
 				changed = true
-				expect(t, Snapshot{Version: uint64(len(names))}.store(t.Context(), rows, nil, record{Name: names[0], Quota: 7}), "")
+				expect(t, Snapshot{Version: uint64(len(names))}.store(t.Context(), rows, record{Name: names[0], Quota: 7}), "")
 			}
 			reply, err := run()
 			if len(reply) > rpc.MaxBodyBytes {
@@ -46,25 +44,5 @@ func TestAccountsOfAnySizeAreLoadedAtOneVersion(t *testing.T) {
 		if !slices.EqualFunc(all, names, func(a Account, name string) bool { return a.Name == name }) || changed != (all[0].Quota == 7) {
 			t.Errorf("of %d bytes in %d accounts, %d were loaded, the first with the quota %d", total, len(names), len(all), all[0].Quota)
 		}
-	}
-}
-
-func TestABuildOfFormat6CanReadTheAccountsOnlyUntilFinalize(t *testing.T) {
-	rows, g := newRegistry()
-	rows.SetOffset(0)
-	rows.Format = format.NewGate(format.Oldest)
-	_, err := g.Create(t.Context(), "acme")
-	expect(t, err, "")
-	readable := func() bool { // That build takes every item for a row.
-		reply, err := rows.Execute(t.Context(), load, partition.Request{Key: rowKey(versionRow), Args: wire.AppendUint(nil, 0)})
-		expect(t, err, "")
-		r := wire.NewReader(reply)
-		_, _, _, _ = r.Uint(), r.Int(), r.Int(), r.Int()
-		return r.Bytes()[0] == recordFormat && r.Len() == 0
-	}
-	before := readable()
-	rows.Format.Finalize()
-	if after := readable(); !before || after {
-		t.Errorf("it can before: %t; and after: %t", before, after)
 	}
 }

@@ -23,10 +23,7 @@ func (s Snapshot) Guard(name string) partition.Guard {
 }
 
 // Overtake makes sure that no change which is based on the snapshot is stored after its return.
-func (s Snapshot) Overtake(ctx context.Context, executor partition.Executor, announce Announcer) error {
-	if err := announce.ahead(ctx, s.Version+1); err != nil {
-		return err
-	}
+func (s Snapshot) Overtake(ctx context.Context, executor partition.Executor) error {
 	err := s.raiseVersion(partition.WithCaller(ctx, nil), executor)
 	if _, overtaken := errors.AsType[*partition.Refusal](err); overtaken {
 		return nil
@@ -56,7 +53,7 @@ func (g guarded) Execute(ctx context.Context, command *partition.Command, reques
 		if reply, err = g.Executor.Execute(ctx, command, request); rpc.CodeOf(err) != rpc.Stale {
 			return reply, err
 		}
-		if err = g.known.Overtake(ctx, g.Executor, g.Announce); err == nil {
+		if err = g.known.Overtake(ctx, g.Executor); err == nil {
 			g.known, err = Load(ctx, g.Executor, g.known)
 		}
 		if err != nil {

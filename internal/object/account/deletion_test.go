@@ -19,7 +19,7 @@ func TestAnAccountThatIsFilledWhileItIsBeingDeletedStays(t *testing.T) {
 			if command.Name == before {
 				store.Intercept = nil
 				if before == "account.store" { // The minimum version has been raised, so a front-end must do this first.
-					must.Succeed(t, known.Overtake(ctx, store, g.Announce))
+					must.Succeed(t, known.Overtake(ctx, store))
 				}
 				_, _, err := queue.Client{Executor: store}.Create(ctx, queue.Name{Account: "acme", Queue: "jobs"}, nil)
 				expect(t, err, "")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/object/catalog"
 )
 
@@ -23,7 +22,7 @@ func (a Account) WithoutKeys() Account {
 // keeps the others of its row, or else gets those that the registry was configured with, or fresh ones.
 //
 // One restore gives the settings once, and the supplied keys once, so that no later run of it undoes an operator's change.
-// The row itself remembers that, from format 8 on, since a recovery may take it back to before them.
+// The row itself remembers that, since a recovery may take it back to before them.
 func (g Registry) Import(ctx context.Context, a Account, supplied []Account, restore string) error {
 	_, err := g.change(ctx, a.Name, func(s Snapshot) (r record, err error) {
 		r, _ = s.find(a.Name)
@@ -37,11 +36,9 @@ func (g Registry) Import(ctx context.Context, a Account, supplied []Account, res
 		for slot := 0; slot < KeyCount && err == nil && r.KeyedBy != restore; slot++ {
 			err = g.importKey(&r, slot, keyAmong(supplied, a.Name, slot))
 		}
-		if s.Format() >= format.V8 {
-			r.ImportedBy = restore
-			if includes(supplied, a.Name) {
-				r.KeyedBy = restore
-			}
+		r.ImportedBy = restore
+		if includes(supplied, a.Name) {
+			r.KeyedBy = restore
 		}
 		return r, err
 	})

@@ -17,7 +17,7 @@ import (
 
 const (
 	// issuersRecord names the record that lists the trusted issuers. No account can have that name. Lying
-	// among the accounts, it shares their version, so a change can depend on both. It needs format 7.
+	// among the accounts, it shares their version, so a change can depend on both.
 	issuersRecord = "$issuers"
 
 	maxIssuers = 16

@@ -16,7 +16,6 @@ const (
 	useFormat = 1
 )
 
-// Both commands need format 7.
 var (
 	noteUse = &partition.Command{Op: 0x89, Name: "account.note-use", Effect: partition.Deletes, Run: runNoteUse}
 	readUse = &partition.Command{Op: 0x8a, Name: "account.read-use", Effect: partition.Reads, Run: runReadUse}

@@ -117,7 +117,7 @@ func (r *record) addFormerKeys(keys ...fingerprint) {
 
 // rememberKeysOf comes before r is stored in place of old. The former keys of a name outlast its account.
 func (r *record) rememberKeysOf(old record, in format.Version) {
-	if in < format.V9 && len(old.FormerKeys) == 0 && old.Seeded == [KeyCount]bool{} { // The rows' owner may have yet to hear of the row's format.
+	if in < format.V9 {
 		return
 	}
 	added := r.FormerKeys

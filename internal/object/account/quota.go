@@ -3,7 +3,6 @@ package account
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"math"
@@ -62,7 +61,7 @@ func (w Warden) Run(ctx context.Context) {
 			w.Publish(fresh.limits())
 		}
 		if err == nil {
-			known, err = fresh, errors.Join(w.review(attempt, fresh), fresh.catchUp(attempt, w.Executor, AnnounceTo(w.Leader, w.Endpoint.Format())))
+			known, err = fresh, w.review(attempt, fresh)
 		}
 		cancel()
 		if err != nil {
@@ -95,7 +94,7 @@ func (w Warden) weighAgainstLimits(ctx context.Context, s Snapshot, ranges []par
 
 func (w Warden) mark(ctx context.Context, s Snapshot, found weighing, capacityBytes int64) error {
 	for _, r := range s.changedMarks(found.weights, found.unweighed, capacityBytes) {
-		if err := s.store(ctx, w.Executor, AnnounceTo(w.Leader, w.Endpoint.Format()), r); err != nil {
+		if err := s.store(ctx, w.Executor, r); err != nil {
 			return err
 		}
 		s.Version++

@@ -83,7 +83,7 @@ func (d *Deputy) measure(ctx context.Context) (bytes int64, known bool) {
 func (d *Deputy) isLed(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, weighTimeout)
 	defer cancel()
-	_, err := announce.Call(ctx, d.Leader, 0) // From format 7 on a leader answers this at once, and does nothing.
+	_, err := askIfLed.Call(ctx, d.Leader, 0)
 	return err == nil
 }
 

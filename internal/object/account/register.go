@@ -2,22 +2,26 @@ package account
 
 import (
 	"context"
+	"math"
 	"sync"
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 )
 
+// askIfLed is answered at once by a leader, and does nothing. At format 6 it announced a version of the accounts,
+// and its answer is one that confirms no copy of them.
+var askIfLed = rpc.Procedure[uint64, uint64]{ID: 0x0620, Name: "accounts.announce"}
+
 // RegisterService answers for a Register on a coordinator, through any number of terms.
 type RegisterService struct {
-	endpoint    *rpc.Endpoint
 	leaderState coordinator.LeaderState[Register]
 }
 
 // NewRegisterService registers the procedures.
 func NewRegisterService(endpoint *rpc.Endpoint) *RegisterService {
-	s := &RegisterService{endpoint: endpoint}
-	coordinator.Serve(endpoint, &s.leaderState, announce, (*Register).announce)
+	s := new(RegisterService)
+	coordinator.Serve(endpoint, &s.leaderState, askIfLed, func(*Register, context.Context, uint64) (uint64, error) { return math.MaxUint64, nil })
 	coordinator.Serve(endpoint, &s.leaderState, NoteBackup, (*Register).noteBackup)
 	return s
 }
@@ -27,9 +31,8 @@ type Register struct {
 	service *RegisterService
 	term    coordinator.Term
 
-	mu        sync.Mutex
-	backups   map[string][]string // By place. A list is replaced, never changed.
-	announced announcements
+	mu      sync.Mutex
+	backups map[string][]string // By place. A list is replaced, never changed.
 }
 
 // Standby returns a register with no state.
@@ -37,16 +40,8 @@ func (s *RegisterService) Standby() *Register {
 	return &Register{service: s, backups: map[string][]string{}}
 }
 
-// Apply implements coordinator.Follower.
-func (r *Register) Apply(op coordinator.Op) error {
-	if err := r.announced.apply(op); err != nil {
-		return err
-	}
-	return r.applyBackups(op)
-}
-
-// Lead has the register answer until term ends. Secure is a Sync whose changes outlast a rebuild.
-func (r *Register) Lead(term coordinator.Term, secure func(context.Context) error) {
-	r.term, r.announced.secure = term, secure
+// Lead has the register answer until term ends.
+func (r *Register) Lead(term coordinator.Term) {
+	r.term = term
 	r.service.leaderState.Occupy(term, r)
 }

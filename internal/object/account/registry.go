@@ -19,15 +19,13 @@ const (
 	maxRecords  = 10_000 // Every front-end holds them all.
 	maxAttempts = 8
 
-	// quarantine outlasts the memory that a front-end of format 6 has of a deleted account's keys, and
-	// the small requests that they let in.
+	// quarantine outlasts the small requests that a deleted account's keys have let in.
 	quarantine = time.Minute
 )
 
 // Registry makes an operator's changes to the accounts.
 type Registry struct {
 	Executor   partition.Executor
-	Announce   Announcer // Only format 6 needs one.
 	Configured []Account // They count as accounts while no front-end has seeded their rows.
 	Served     []Account // As the front-ends' own configuration has them. Only a restore needs that.
 	Random     io.Reader // The source of keys: crypto/rand's Reader.
@@ -151,7 +149,7 @@ func (g Registry) change(ctx context.Context, name string, decide func(Snapshot)
 		r.Full = r.Full && (old.Quota > 0 || r.Quota == 0) // A mark by the default share must not pass for one by a quota.
 		r.rememberKeysOf(old, s.Format())
 		r.AccessVersion, r.Confirmed = s.accessVersionOf(r, old), max(r.Confirmed, old.Confirmed)
-		err = s.store(ctx, g.Executor, g.Announce, r)
+		err = s.store(ctx, g.Executor, r)
 		if _, overtaken := errors.AsType[*partition.Refusal](err); overtaken {
 			continue
 		}

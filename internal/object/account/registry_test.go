@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/object/catalog"
 	"strake/internal/object/objecttest"
 	"strake/internal/object/queue"
@@ -16,7 +15,7 @@ import (
 
 func newRegistry() (*objecttest.Store, Registry) {
 	store := objecttest.NewStore()
-	return store, Registry{Executor: store, Announce: newAnnouncer(new(coordinatortest.Memory)), Configured: []Account{Development()}, Random: rand.Reader}
+	return store, Registry{Executor: store, Configured: []Account{Development()}, Random: rand.Reader}
 }
 
 func expect(t *testing.T, err error, want string) {

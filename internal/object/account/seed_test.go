@@ -88,7 +88,7 @@ func (k keyed) set(slot int, letter string) {
 	must.Get(k.SetKey(k.Context(), "acme", slot, []byte(letter)))
 }
 
-func (k keyed) store(r record) { expect(k.T, k.load().store(k.Context(), k.rows, nil, r), "") }
+func (k keyed) store(r record) { expect(k.T, k.load().store(k.Context(), k.rows, r), "") }
 
 func TestAFileOnlySeedsAnAccount(t *testing.T) {
 	k := newKeyed(t, format.V9)
@@ -232,6 +232,14 @@ func TestNoFileChangesAKeyBeforeFinalize(t *testing.T) {
 	if r, _ := k.load().find("acme"); len(r.FormerKeys) > 0 || r.KeyEdits[0].Rotated == 0 {
 		t.Errorf("0.8.0 would misread the row %+v", r)
 	}
+}
+
+func TestAnOwnerThatHasForgottenTheFormatChangesNoRule(t *testing.T) {
+	k := newKeyed(t, format.V9)
+	k.expectStarts("AB", "AB")
+	k.rows.Format = format.NewGate(format.V8)
+	k.set(0, "C")
+	k.expectStarts("AB", "CB", "DB", "stops")
 }
 
 func TestAnOldFileSeedsNoReplacedKey(t *testing.T) {

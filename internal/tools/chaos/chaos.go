@@ -224,7 +224,7 @@ func (r *Run) protect(ctx context.Context) error {
 func (r *Run) registry(ctx context.Context) account.Registry {
 	client := r.primary()
 	return account.Registry{
-		Executor: client.Executor(ctx), Announce: account.AnnounceTo(client.Leader, client.Endpoint.Format()), Configured: []account.Account{{Name: client.Cluster.Account}},
+		Executor: client.Executor(ctx), Configured: []account.Account{{Name: client.Cluster.Account}},
 	}
 }
 
