@@ -102,6 +102,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | entry | what it decided |
 | --- | --- |
 | [baseline](baseline.md) | Not a decision: the first commit that ran the main job, and its figures beside later ones. |
+| [experiments](experiments.md) | A change is switched on and off within one run, in random blocks, which shows 1% in two minutes; a normal build pays nothing. |
 | [waking-threads](waking-threads.md) | Short time slices and huge pages stay, and a batching poller did until the event loops; spinning, pinning and ticks do not. |
 | [blocked-processors](blocked-processors.md) | Disk calls that sleep give up their processor first, in place of a calmer monitor, and the heap is touched ahead of need. |
 | [memory-stalls](memory-stalls.md) | Cached blocks lie in slabs, and the heap and its mark bits are touched ahead without a lock, so that a collection no longer stops its node. |
@@ -152,6 +153,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [simulation](simulation.md) | The real code runs in Go's virtual time, at the price of exact replay. |
 | [harness](harness.md) | Package `node` wires a whole cluster inside a test, on a platform in memory. |
 | [upgrades](upgrades.md) | Nodes serve at two formats only, and raise earlier ones with the cluster stopped. One gate in each process says when the newest may be written. |
+| [upgrades](upgrades.md) | One gate in each process says when format 7 may be written, and format 2 is rewritten once, before the front-ends serve. |
+| [one-live-format](one-live-format.md) | The lower layers no longer serve at formats 6 and 7; what looked like theirs and had to stay. |
 | [lab](lab.md) | Overload is tested on one machine, with a namespace, a link and a CPU quota for each node, and a switch in user space. |
 | [bugs](bugs/README.md) | Not a decision: a file for each bug that a search of the whole system found, and what their fixes cost. |
 | [admitted-at-4ec3250f](admitted-at-4ec3250f.md) | Not a decision: a verdict on each fault that was admitted at that commit. |

@@ -21,6 +21,9 @@ import (
 // maxBenchRowBytes bounds the size of a row or a message.
 const maxBenchRowBytes = 8 << 20
 
+// minBenchSlot is a few of the ticks at which the kernel counts processor time.
+const minBenchSlot = 20 * time.Millisecond
+
 func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench depots|rows|blobs|queues",
@@ -94,6 +97,8 @@ func (b *benchFlags) declareLoad(cmd *cobra.Command) {
 	f.DurationVar(&b.Surge.At, "surge-at", 10*time.Second, "when the surge begins")
 	f.DurationVar(&b.Surge.JumpAt, "surge-jump-at", 0, "when the surge jumps elsewhere")
 	f.DurationVar(&b.Surge.EndAt, "surge-end-at", 0, "when the surge ends")
+	f.StringSliceVar(&b.Experiment.Switches, "switch", nil, "turn these changes on and off, and report the effect of each; the nodes must be built with -tags experiments")
+	f.DurationVar(&b.Experiment.Slot, "slot", 100*time.Millisecond, "how often the switches change")
 }
 
 // declareShape adds the flags that say what the requests are.
@@ -136,6 +141,23 @@ func (b *benchFlags) check() error {
 	case b.Ranges > 0 && len(b.connections) > 0:
 		return errors.New("--presplit needs --dir")
 	}
+	return b.checkExperiment()
+}
+
+func (b *benchFlags) checkExperiment() error {
+	switch e := b.Experiment; {
+	case len(e.Switches) == 0:
+	case len(b.connections) > 0 || b.Shards > 1:
+		return errors.New("--switch needs --dir, and one generator")
+	case len(e.Switches) > bench.MaxSwitches:
+		return fmt.Errorf("--switch takes at most %d names", bench.MaxSwitches)
+	case e.Slot < minBenchSlot || e.Slot > b.Duration:
+		return fmt.Errorf("--slot must be from %v to the --duration", minBenchSlot)
+	case b.Duration < e.LeastDuration():
+		return fmt.Errorf("so many switches need a --duration of at least %v", e.LeastDuration())
+	case b.Ramp+b.Warmup+b.Duration > bench.MaxExperimentTime:
+		return fmt.Errorf("with --switch, a stage can last at most %v with its ramp and warm-up", bench.MaxExperimentTime)
+	}
 	return nil
 }
 
@@ -148,6 +170,11 @@ func (b *benchFlags) run(ctx context.Context) (*bench.Report, error) {
 		defer done()
 		if err := b.AimAt(client); err != nil {
 			return nil, err
+		}
+		if len(b.Experiment.Switches) > 0 {
+			if err := b.Experiment.AimAt(ctx, client); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, connection := range b.connections {

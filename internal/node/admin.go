@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"strake/internal/accesslog"
 	"strake/internal/admin"
 	"strake/internal/admin/dashboard"
 	"strake/internal/admin/metrics"
+	"strake/internal/experiment"
 	"strake/internal/format"
 	"strake/internal/rpc"
 )
@@ -38,6 +40,13 @@ func (p *process) addAdmin() error {
 	listener, err := p.listen(p.config.Network, p.config.Network.AdminPort)
 	if err != nil {
 		return err
+	}
+	if experiment.Built {
+		if err := experiment.Process.Check(experiment.Resting()); err != nil {
+			return fmt.Errorf("STRAKE_SWITCHES: %w", err)
+		}
+		p.log.Warn("this build is for experiments", "switches_on", experiment.Resting())
+		admin.ServeSwitches(p.endpoint, &experiment.Process)
 	}
 	p.sources.Health = p.health
 	if p.credentials != nil {

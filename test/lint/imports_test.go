@@ -28,6 +28,7 @@ var layers = [][]string{
 	{"internal/socket", "internal/buffer"},
 	{"internal/admission"},
 	{"internal/accesslog", "internal/traffic", "internal/loop", "internal/host"},
+	{"internal/experiment"},
 	{"internal/wait", "internal/invariant", "internal/clock", "internal/retry", "internal/limits", "internal/format", "internal/base", "internal/trace"},
 }
 

@@ -1,6 +1,12 @@
 package operator
 
 import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"strake/internal/tools/bench"
@@ -15,5 +21,29 @@ func TestTheBenchmarkDeletesWhatItAddsAndChecksEveryAnswer(t *testing.T) {
 		"--clients", "8", "--cpus", "1", "--warmup", "0s", "--duration", "3s")
 	if stage := report.Stages[0]; stage.Completed == 0 || stage.PayloadBytes == 0 || stage.Failed+stage.Wrong > 0 {
 		t.Errorf("%d completed, with %d bytes; %d failed and %d were wrong: %v", stage.Completed, stage.PayloadBytes, stage.Failed, stage.Wrong, stage.Examples)
+	}
+	if _, err := c.Run("bench", "rows", "--switch", "cost-2us"); !strings.Contains(fmt.Sprint(err), "-tags experiments") {
+		t.Errorf("with a switch and a normal build, got %v", err)
+	}
+}
+
+// How large the effects are is a matter for a quiet machine, and journal/experiments.md has that.
+func TestNodesThatWereBuiltForExperimentsFollowTheBenchmarksSwitches(t *testing.T) {
+	t.Parallel()
+	binary := filepath.Join(t.TempDir(), "strake")
+	build := exec.Command("go", "build", "-tags", "experiments", "-o", binary, "strake/cmd/strake")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c := cluster.StartWith(t, binary, cluster.Options{Racks: 3})
+	if _, err := c.Run("bench", "rows", "--switch", "cost-3us"); !strings.Contains(fmt.Sprint(err), "cost-10us, cost-2us") {
+		t.Errorf("with an unknown switch, got %v", err)
+	}
+	var report bench.Report
+	c.JSON(&report, "bench", "rows", "--objects", "100", "--rate", "200", "--cpus", "1", "--warmup", "0s", "--duration", "2s", "--slot", "25ms", "--switch", "cost-10us")
+	trial := report.Stages[0].Trial
+	if len(trial.Slots) != 80 || !slices.Equal(trial.Switches, []string{"cost-10us", bench.Placebo}) || len(trial.Slots[79].Figures) == 0 {
+		t.Errorf("got %+v", trial)
 	}
 }

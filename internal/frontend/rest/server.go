@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"strake/internal/accesslog"
+	"strake/internal/experiment"
 	"strake/internal/frontend/httpd"
 	"strake/internal/traffic"
 )
@@ -60,6 +61,7 @@ func (s *Server) Serve(ctx context.Context, service Service, listener net.Listen
 }
 
 func (s *Server) exchange(service *Service, x *httpd.Exchange) {
+	experiment.PlantCosts()
 	c := s.calls.Get().(*call)
 	r, w := &c.request, &c.response
 	var id [GUIDBytes]byte

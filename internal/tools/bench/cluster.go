@@ -6,8 +6,10 @@ import (
 	"encoding/base64"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"strake/internal/admin"
+	"strake/internal/experiment"
 	"strake/internal/host"
 	"strake/internal/node"
 )
@@ -41,6 +43,15 @@ func (o *Options) AimAt(client *admin.Client) (err error) {
 	}
 	o.TLS, err = client.Cluster.ClientTLS()
 	return err
+}
+
+// AimAt has a cluster's nodes follow the experiment, if all of them can.
+func (e *Experiment) AimAt(ctx context.Context, client *admin.Client) error {
+	e.Switches = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(e.Switches))), func(name string) bool { return name == Placebo })
+	e.Follow = func(ctx context.Context, schedule experiment.Schedule) ([][]experiment.Usage, error) {
+		return admin.FollowSchedule(ctx, client, schedule)
+	}
+	return admin.CheckSwitches(ctx, client, e.Switches)
 }
 
 func (c Cuts) keys() (at []admin.Key) {

@@ -66,3 +66,20 @@ func (h Histogram) quantile(q float64) float64 {
 	}
 	return 0
 }
+
+// smoothQuantile is quantile for waits that are spread evenly within their buckets, so it shows changes smaller than a bucket.
+func (h Histogram) smoothQuantile(q float64) float64 {
+	rank := q * float64(h.count())
+	for bucket := range bucketCount {
+		if n := float64(h[bucket]); n < rank {
+			rank -= n
+		} else if n > 0 {
+			from, to := time.Duration(0), upperBound(bucket)
+			if bucket > 0 {
+				from = upperBound(bucket - 1)
+			}
+			return (float64(from) + rank/n*float64(to-from)) / float64(time.Millisecond)
+		}
+	}
+	return 0
+}

@@ -37,8 +37,9 @@ type Options struct {
 	Shard, Shards int
 	StartAt       time.Time
 
-	Surge Surge
-	Shape Shape
+	Surge      Surge
+	Shape      Shape
+	Experiment Experiment
 
 	// Presplit, if set, is given names that divide the load into Ranges equal parts.
 	Presplit func(context.Context, Cuts) error

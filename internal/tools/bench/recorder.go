@@ -42,7 +42,8 @@ type recorder struct {
 	timed     time.Time
 	duration  time.Duration
 	seconds   []liveSecond
-	completed atomic.Int64 // Before the stage's end.
+	completed atomic.Int64  // Before the stage's end.
+	slots     *slotRecorder // Nil without an Experiment.
 
 	mu            sync.Mutex
 	failed, wrong int64
@@ -63,6 +64,9 @@ func (r *recorder) add(o outcome, due time.Time) time.Time {
 		r.addError(o.err)
 	} else if ended := now.Sub(r.timed); ended >= 0 && ended < r.duration {
 		r.completed.Add(1)
+	}
+	if r.slots != nil {
+		r.slots.add(o, due.Sub(r.timed), now.Sub(r.timed))
 	}
 	if at := due.Sub(r.timed); at >= 0 && at < r.duration {
 		histograms := &r.seconds[at/time.Second].rest

@@ -39,6 +39,8 @@ type Stage struct {
 	PayloadBytes  int64         `json:"payload_bytes"`  // Of the rows, messages and blobs that were sent.
 	ResidentBytes []int64       `json:"resident_bytes"` // Of all servers, each second.
 	Seconds       []Second      `json:"seconds"`
+
+	Trial *Trial `json:"experiment,omitempty"`
 }
 
 // Second holds the waits of the requests that were due in one second, by class.
@@ -150,11 +152,14 @@ func (s *Stage) summarize() {
 	s.Summary = sum
 }
 
-// Err is not nil if any answer was wrong, which voids the run.
+// Err is not nil if any answer was wrong, which voids the run, or if the servers did not follow an experiment.
 func (r *Report) Err() error {
 	for _, stage := range r.Stages {
 		if stage.Wrong > 0 {
 			return fmt.Errorf("%d answers were wrong, so the run is void", stage.Wrong)
+		}
+		if stage.Trial != nil && stage.Trial.Failure != "" {
+			return fmt.Errorf("the switches were not measured: %s", stage.Trial.Failure)
 		}
 	}
 	return nil

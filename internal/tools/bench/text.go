@@ -21,6 +21,9 @@ func (r *Report) WriteText(w io.Writer) {
 		for _, line := range slices.Concat(stage.Examples, stage.Findings()) {
 			fmt.Fprintln(w, line)
 		}
+		if stage.Trial != nil {
+			stage.Trial.writeText(w)
+		}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 )
 
@@ -50,10 +49,4 @@ func readUsage(pid string) (Usage, bool) {
 		BytesWritten:  number(written),
 		ResidentBytes: number(fields[residentPages]) * int64(os.Getpagesize()),
 	}, true
-}
-
-func processCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail with these arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -1,0 +1,14 @@
+package experiment
+
+import (
+	"testing"
+
+	"strake/internal/wire/wiretest"
+)
+
+func TestEncodedBytes(t *testing.T) {
+	wiretest.Pin(t, map[string]any{
+		"Schedule": Schedule{},
+		"Usage":    Usage{},
+	})
+}

@@ -1,0 +1,21 @@
+package experiment
+
+import "time"
+
+// These two gain nothing. They add costs of known size, which show what a measurement can see (journal/experiments.md).
+var smallCost, largeCost = New("cost-2us"), New("cost-10us")
+
+// PlantCosts is called once for each request of a client.
+func PlantCosts() {
+	if Built && smallCost.On() {
+		spin(2 * time.Microsecond)
+	}
+	if Built && largeCost.On() {
+		spin(10 * time.Microsecond)
+	}
+}
+
+func spin(d time.Duration) {
+	for began := time.Now(); time.Since(began) < d; {
+	}
+}
