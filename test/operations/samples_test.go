@@ -27,18 +27,25 @@ func TestSamplesOfEveryFormatCanBeRead(t *testing.T) {
 		makeSample(t, path(format.Newest), rounds)
 	}
 	for _, version := range []format.Version{2, 6, 7, 8} {
-		sample := must.Get(zip.OpenReader(path(version)))
-		defer sample.Close()
-		c, restored := cluster.Start(t, cluster.Options{Racks: 3, From: sample}), cluster.Start(t, cluster.Options{Racks: 3})
-		restored.JSON(nil, "backup", "restore", "--from", filepath.Join(c.Dir, "backup"))
-		for round := range int64(rounds) {
-			must.Succeed(t, (&client{Clients: c.Clients(), name: "sample"}).read(t.Context(), round))
-			must.Succeed(t, (&client{Clients: restored.Clients(), name: "sample"}).read(t.Context(), round/2))
-		}
-		more := &client{Clients: c.Clients(), name: "sample"}
-		more.rounds.Store(rounds)
-		must.Succeed(t, more.round(t.Context()))
-		c.AwaitVerified()
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			sample := must.Get(zip.OpenReader(path(version)))
+			defer sample.Close()
+			c, restored := cluster.Start(t, cluster.Options{Racks: 3, From: sample}), cluster.Start(t, cluster.Options{Racks: 3})
+			restored.JSON(nil, "backup", "restore", "--from", filepath.Join(c.Dir, "backup"))
+			for round := range int64(rounds) {
+				must.Succeed(t, (&client{Clients: c.Clients(), name: "sample"}).read(t.Context(), round))
+				must.Succeed(t, (&client{Clients: restored.Clients(), name: "sample"}).read(t.Context(), round/2))
+			}
+			more := &client{Clients: c.Clients(), name: "sample"}
+			more.rounds.Store(rounds)
+			must.Succeed(t, more.round(t.Context()))
+			c.JSON(nil, "upgrade", "finalize")
+			for round := range int64(rounds + 1) {
+				must.Succeed(t, more.read(t.Context(), round))
+			}
+			c.AwaitVerified()
+		})
 	}
 }
 
