@@ -72,7 +72,7 @@ func Connect(cluster *Cluster) (*Client, error) {
 func ConnectOver(network rpc.Network, cluster *Cluster) *Client {
 	endpoint := rpc.NewEndpoint("", network, slog.New(slog.DiscardHandler))
 	endpoint.Identify(rpc.Identity{Cluster: WireID(cluster.ID + cluster.Move)})
-	endpoint.SetFormat(format.NewGate(max(cluster.Coordinators.Format, format.V8)))
+	endpoint.SetFormat(format.NewGate(cluster.Coordinators.Format))
 	leader := coordinator.NewLeader(endpoint, cluster.Coordinators.Addrs())
 	membership := coordinator.NewMembershipKeeper(cluster.Coordinators, func(r coordinator.Membership) {
 		endpoint.Format().Hear(r.Format)

@@ -2,6 +2,7 @@
 //
 // A cluster keeps its format while its nodes are upgraded one by one, so that any of them can go
 // back to the previous release. The command "strake upgrade finalize" then raises it for good.
+// A node therefore serves at two formats, and package migrate raises earlier ones before it starts.
 //
 // Invariants:
 //  1. A Gate never goes back.
@@ -18,12 +19,12 @@ import (
 // Version numbers all that a cluster stores and sends.
 type Version int
 
-// The formats that a node of this build reads and writes. A new cluster has the newest.
+// The formats at which a node of this build serves. A new cluster has the newest.
 const (
-	Oldest Version = 6
-	V7     Version = 7
-	V8     Version = 8
-	V9     Version = 9
+	V8 Version = 8
+	V9 Version = 9
+
+	Oldest Version = 8
 	Newest Version = 9
 )
 
@@ -38,35 +39,29 @@ func (v Version) Check() error {
 // Gate is what one process knows of its cluster's format. All roles of a node share one.
 // A nil or zero Gate has the newest format.
 type Gate struct {
-	behind  atomic.Int32 // By how many formats it trails Newest.
-	rising  sync.Mutex
-	reached map[Version]chan struct{} // For each format above the one that it began at.
+	behind    atomic.Bool
+	finalized chan struct{} // Closed as it stops being behind.
+	rising    sync.Once
 }
 
-// NewGate returns a gate that begins at the given format, or at the nearest that this build knows.
+// NewGate returns a gate that begins at the given format, or at the nearest that this build serves at.
 func NewGate(v Version) *Gate {
-	v = min(max(v, Oldest), Newest)
-	g := &Gate{reached: map[Version]chan struct{}{}}
-	g.behind.Store(int32(Newest - v))
-	for later := v + 1; later <= Newest; later++ {
-		g.reached[later] = make(chan struct{})
-	}
+	g := &Gate{finalized: make(chan struct{})}
+	g.behind.Store(true)
+	g.Hear(v)
 	return g
 }
 
 // Version returns the format that this process may write. It costs one atomic load.
 func (g *Gate) Version() Version {
-	if g == nil {
-		return Newest
+	if g != nil && g.behind.Load() {
+		return Oldest
 	}
-	return Newest - Version(g.behind.Load())
+	return Newest
 }
 
 // AtLeast reports whether the cluster is known to have that format or a later one.
 func (g *Gate) AtLeast(v Version) bool { return g.Version() >= v }
-
-// Finalized reports whether the cluster is known to have left format 6.
-func (g *Gate) Finalized() bool { return g.AtLeast(V7) }
 
 // Reached returns a channel that is closed once AtLeast(v) is true.
 func (g *Gate) Reached(v Version) <-chan struct{} {
@@ -75,24 +70,15 @@ func (g *Gate) Reached(v Version) <-chan struct{} {
 		close(done)
 		return done
 	}
-	return g.reached[v]
+	return g.finalized
 }
 
 // Hear records that the cluster has at least that format. It may be repeated.
 func (g *Gate) Hear(v Version) {
-	v = min(v, Newest)
-	if g.AtLeast(v) {
-		return
-	}
-	g.rising.Lock()
-	defer g.rising.Unlock()
-	if from := g.Version(); from < v {
-		g.behind.Store(int32(Newest - v))
-		for passed := from + 1; passed <= v; passed++ {
-			close(g.reached[passed])
-		}
+	if v >= Newest && !g.AtLeast(Newest) {
+		g.rising.Do(func() {
+			g.behind.Store(false)
+			close(g.finalized)
+		})
 	}
 }
-
-// Finalize records that the cluster has left format 6.
-func (g *Gate) Finalize() { g.Hear(V7) }

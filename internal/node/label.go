@@ -145,7 +145,7 @@ func openLabel(dir string, config *Config, incarnation uint64, log *slog.Logger)
 		log.Warn("the disk's label is damaged or empty; writing a new one", "dir", dir)
 	}
 	if isUnlabelled(err) {
-		l = label{Format: cmp.Or(config.Coordinators.Format, format.V8), Cluster: config.Cluster, Node: config.ID, Incarnation: l.Incarnation}
+		l = label{Format: cmp.Or(config.Coordinators.Format, format.Oldest), Cluster: config.Cluster, Node: config.ID, Incarnation: l.Incarnation}
 	} else if err != nil {
 		return nil, err
 	}

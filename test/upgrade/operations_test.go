@@ -82,7 +82,13 @@ func TestGoingBackAfterAForcedRecovery(t *testing.T) {
 		restartAll(t, binary, c)
 		recoverWith(binary)
 	}
-	restartAll(t, current, c)
+	c.Install(current, c.IDs("")...)
+	c.Restart(c.IDs("")...)
+	c.Await("the accounts to be reopened", func() error { // The old release has confirmed no access after its recoveries.
+		_, err := c.Run("account", "reopen", "--keep-access")
+		return err
+	})
+	awaitHealthy(t, current, c)
 	c.JSON(nil, "upgrade", "finalize")
 	recoverWith(current)
 	for _, path := range written {
