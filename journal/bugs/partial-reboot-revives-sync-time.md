@@ -29,3 +29,7 @@ By the code, no gap is noted if all machines reboot and their kernels call the c
 ## Attempts to break it
 
 **Held:** An independent test on real processes at 238668fc varied the case twice, with one run each. In one, the machine that had not rebooted started 6 s after the others. In the other, only one machine of three rebooted. Neither showed a Last Sync Time. Synchronised clocks were not tried, since no fault setting gives them.
+
+## Since then
+
+The Last Sync Time is now [defined by the writes' timestamps](../last-sync-time.md). The stored findings, the gaps in run time and their tests are gone.

@@ -9,7 +9,7 @@ In one more run, the secondary was mended first, and hid the time. Its leader wa
 
 ## Cause
 
-The fix of [sync-time-stays-ahead](sync-time-stays-ahead.md) told a step back only by run time, which does not count such an outage. Its leader stored the finding only if it ran for up to 3 s while the step could be seen (`internal/object/site/step_back.go`).
+The fix of [sync-time-stays-ahead](sync-time-stays-ahead.md) told a step back only by run time, which does not count such an outage. Its leader stored the finding only if it ran for up to 3 s while the step could be seen (`internal/object/site/step_back.go`, at 82e5cbd1).
 
 ## Fix
 
@@ -36,3 +36,7 @@ With right clocks, the time advanced again after a reboot of either site and `st
 One run rebooted both sites and never accepted their clocks, which the manual asks for. Four waits of 40 s for the time to pass the present then failed, and once none was shown after a restart of the processes. The calendars were presumably behind, which was not checked.
 
 The script that first showed the bug passed at that commit. The fix of the partial reboot [held](partial-reboot-revives-sync-time.md#attempts-to-break-it) in two further cases.
+
+## Since then
+
+The Last Sync Time is now [defined by the writes' timestamps](../last-sync-time.md). The stored findings, the gaps in run time and their tests are gone.

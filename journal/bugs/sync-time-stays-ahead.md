@@ -29,3 +29,7 @@ The Last Sync Time is a reading of the calendars. While both are wrong, it is as
 ## Attempts to break it
 
 **Broke:** In an independent test on real processes at 2b0e7ce8, both sites were 45 s ahead, and the link stayed down until the calendar had reached the wrong time. That time stayed hidden across a restart of all the secondary's processes, in one run. It came back after a reboot, which is [reboot-revives-sync-time](reboot-revives-sync-time.md).
+
+## Since then
+
+The Last Sync Time is now [defined by the writes' timestamps](../last-sync-time.md). The stored findings, the gaps in run time and their tests are gone.

@@ -84,3 +84,49 @@ func TestALinkGoesOnOnceAWrongStepOfTheCalendarIsUndone(t *testing.T) {
 	second, mended = first, time.Now()
 	second.Await("the reversed link to catch up", func() error { return checkSync(mended) })
 }
+
+// Both sites are ahead, and the primary is mended while the secondary is down. No clock at the secondary can show that.
+func TestAWriteThatTheSecondaryLacksIsDatedAfterItsLastSyncTime(t *testing.T) {
+	t.Parallel()
+	const step = 10 * time.Minute
+	options := cluster.Options{Racks: 3, NodesPerRack: 1, Flags: []string{"--allow-faults"}}
+	first, second, ctx := cluster.Start(t, options), cluster.Start(t, options), t.Context()
+	blobs := first.Connect(first.NewAccount("tidewater"), cluster.QuickRetries).Blobs
+	must.Get(blobs.CreateContainer(ctx, "scans", nil))
+	stepCalendar(t, first, 0, step)
+	stepCalendar(t, second, 0, step)
+	first.JSON(nil, "site", "link", "tidewater", "--to", second.Dir)
+	lastSync := func() (at time.Time) {
+		second.Await("a Last Sync Time", func() error {
+			var shown struct {
+				LastSync time.Time `json:"last_sync_time"`
+			}
+			second.JSON(&shown, "site", "status", "tidewater")
+			if at = shown.LastSync; time.Until(at) < step/2 {
+				return fmt.Errorf("it is %s", at)
+			}
+			return nil
+		})
+		return at
+	}
+	lastSync()
+	second.Kill(second.IDs(admin.Frontend)...)
+
+	stepCalendar(t, first, step, 0)
+	first.Restart(first.IDs(admin.Frontend)...) // The ranges' new owners know the floors only from their logs.
+	var dated time.Time
+	first.Await("a write", func() error {
+		put, err := blobs.UploadBuffer(ctx, "scans", "a", nil, nil)
+		if err == nil {
+			dated = *put.LastModified
+		}
+		return err
+	})
+	first.KillAll()
+
+	second.StartNodes(second.IDs(admin.Frontend)...)
+	second.AwaitHealthy()
+	if shown := lastSync().Truncate(time.Second); dated.Before(shown) {
+		t.Errorf("the secondary lacks a write that is dated %s before its Last Sync Time", shown.Sub(dated))
+	}
+}

@@ -34,7 +34,6 @@ type Store struct {
 	LeastVersion     atomic.Uint64 // As in partition.Tx.
 	Epoch            atomic.Uint64 // Of every range.
 	ClockUncertainty atomic.Int64  // As in partition.Tx.Present.
-	LastGap          atomic.Int64  // As in partition.Tx.
 	MayLag           atomic.Int64  // How much later than RunTime a timer starts.
 	Lead             atomic.Int64  // As partition.Lead gives it.
 	DependedOn       atomic.Int64  // The last moment that a read gave to DependOn, in Unix nanoseconds.

@@ -189,7 +189,7 @@ func (s Site) Seize(ctx context.Context, name string) error {
 	case account.Wiping, account.Filling:
 		return fmt.Errorf("this site has only part of %s, since it is still being seeded", name)
 	case account.Secondary, account.Detached:
-		if diverged, err := hasDiverged(ctx, s.Accounts.Executor, name, link); err != nil || diverged && !s.AcceptDataLoss {
+		if least, err := LeastVersion(ctx, s.Accounts.Executor, name); err != nil || hasDiverged(link, least) && !s.AcceptDataLoss {
 			return cmp.Or(err, errMayLackWrites)
 		}
 		return s.promote(ctx, name, link, link.Standing.Term+1, partition.Alone)

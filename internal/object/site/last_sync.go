@@ -8,10 +8,15 @@ import (
 	"strake/internal/base"
 	"strake/internal/object/blob"
 	"strake/internal/object/events"
+	"strake/internal/partition"
 )
 
-// The Last Sync Time is a reading of the primary's calendar, from before a watermark that has since been passed. No stamp would do,
-// since a range may be ahead of the calendar. It is stored only once the secondary has found that it is not in the future.
+// The Last Sync Time is defined by the writes' own timestamps: the secondary has every write that is dated before it. Each range
+// first stores it as a floor, below which no write commits any more, whoever owns those keys and whatever the calendar does. Once the
+// entries that existed by then have been delivered, nothing can make it false.
+//
+// People also compare it with their own clocks, and a range's timestamps may be far ahead of those. So it is never later than the
+// primary's calendar was before the floors were stored, and it waits until the secondary has found that it is not in the future.
 //
 // An event that waits in an outbox is not replicated, so a promotion loses it. The Last Sync Time therefore passes a write
 // only once the secondary has the messages, the feed's files or the copies that hold its events, or a webhook has taken them.
@@ -22,13 +27,14 @@ type syncState struct {
 	copies                    map[events.Spool]*spoolCopies
 	endedRenames              map[string]Watermark // By the keys of their copies.
 
-	proposed base.Ticks    // The secondary has yet to accept it.
-	offset   time.Duration // The calendar's, when it was last read.
+	proposed  base.Ticks    // The secondary has yet to accept it.
+	offset    time.Duration // The calendar's, when it was last read.
+	hasEvents bool          // The account had by then.
 }
 
 // stage knows which writes have left one kind of outbox.
 type stage struct {
-	passed  base.Ticks // All that were acknowledged before this time have.
+	passed  base.Ticks // All that are dated up to this time have.
 	waiting []goal     // The oldest comes first.
 }
 
@@ -63,15 +69,20 @@ func (k *keeper) hasEvents() bool {
 	return e.ChangeFeed || len(e.Subscriptions) > 0 || e.Endpoint != ""
 }
 
-// readCalendar forgets its earlier readings if the calendar has been set back.
+// readCalendar forgets its earlier readings if the calendar has been set back, or if they took no account of events.
 func (k *keeper) readCalendar() base.Ticks {
 	const tolerance = 250 * time.Millisecond
-	if k.known.Offset() < k.synced.offset-tolerance {
+	if k.known.Offset() < k.synced.offset-tolerance || k.hasEvents() != k.synced.hasEvents {
 		k.synced = syncState{}
 	}
-	k.synced.offset = k.known.Offset()
+	k.synced.offset, k.synced.hasEvents = k.known.Offset(), k.hasEvents()
 	present, _ := k.known.Present()
 	return base.TicksOf(present)
+}
+
+// takeFloors is takeWatermark, but has each range store its time as a floor too. A seed needs none, and asks so often that it would starve slow writes.
+func (k *keeper) takeFloors(ctx context.Context, channel partition.Channel) (Watermark, error) {
+	return askRanges(ctx, k.Executor, k.name, !k.link.Seeding, channel)
 }
 
 // followEvents returns a time up to which all writes, and all that their events cause, have entered the outboxes of replicas.
@@ -80,7 +91,7 @@ func (k *keeper) followEvents(ctx context.Context) (arrived base.Ticks, err erro
 	if !k.hasEvents() || k.link.Seeding {
 		return present, nil
 	}
-	changes, err := takeWatermark(ctx, k.Executor, k.name, blob.ChangeChannel)
+	changes, err := k.takeFloors(ctx, blob.ChangeChannel)
 	if err != nil {
 		return k.synced.spools.passed, err
 	}
@@ -90,7 +101,7 @@ func (k *keeper) followEvents(ctx context.Context) (arrived base.Ticks, err erro
 	}
 	spools, err := takeWatermark(ctx, k.Executor, k.name, events.FeedChannel)
 	if err == nil {
-		k.synced.spools.advance(k.synced.changes.advance(present, changes), spools)
+		k.synced.spools.advance(k.synced.changes.advance(min(present, changes.floor()), changes), spools)
 	}
 	return k.synced.spools.passed, err
 }

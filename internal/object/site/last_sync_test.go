@@ -8,6 +8,7 @@ import (
 
 	"strake/internal/base"
 	"strake/internal/object/account"
+	"strake/internal/object/blob"
 	"strake/internal/object/objecttest"
 	"strake/internal/partition"
 	"strake/internal/wire"
@@ -127,45 +128,99 @@ func TestALastSyncTimeFromTheFutureIsNotShown(t *testing.T) {
 	})
 }
 
-func TestALastSyncTimeFromTheFutureStaysVoid(t *testing.T) {
-	for name, passAnHour := range map[string]func(*twoSites){
-		"with no leader": func(w *twoSites) { w.rows[1].Advance(time.Hour) },
-		"with a leader": func(w *twoSites) {
-			must.Succeed(w, w.keeper(1).step(w.Context()))
-			w.rows[1].Advance(time.Hour)
-		},
-		"in an outage that is not counted": func(w *twoSites) {
-			must.Succeed(w, w.keeper(1).step(w.Context()))
-			w.rows[1].StepCalendar(time.Hour)
-		},
-	} {
-		w, ctx := newTwoSites(t), t.Context()
-		must.Succeed(t, w.pair(0).Link(ctx, false))
-		for _, step := range []time.Duration{-time.Hour, 0} {
-			must.Succeed(t, Progress{Term: w.link(1).Standing.Term, LastSync: base.TicksOf(w.rows[1].Now())}.write(ctx, w.rows[1], acme))
-			w.rows[1].StepCalendar(step)
-			passAnHour(w)
-			if shown := must.Get(LastSync(ctx, w.rows[1], acme, *w.link(1))); (shown == 0) != (step < 0) {
-				t.Errorf("after a step of %s and an hour %s, the Last Sync Time is %d", step, name, shown)
-			}
+// datedRange stands for the range of an account's queues. Its clock is behind the calendar, and a write takes a while to commit.
+type datedRange struct {
+	*objecttest.Store
+	random *rand.Rand
+	lag    time.Duration
+
+	clock, floor base.Ticks
+	running      base.Ticks                         // The date of the write that is yet to commit, if there is one.
+	waiting      map[partition.Channel][]datedWrite // The oldest comes first.
+	hasEvents    bool
+}
+
+type datedWrite struct{ date, stamp base.Ticks }
+
+func (d *datedRange) now() base.Ticks {
+	d.clock = max(d.clock+1, base.TicksOf(d.Now().Add(-d.lag)))
+	return d.clock
+}
+
+// work does a random part of what is due.
+func (d *datedRange) work() {
+	if d.running != 0 && d.random.IntN(3) == 0 {
+		channel := partition.ReplicaChannel
+		if d.hasEvents && d.random.IntN(2) == 0 {
+			channel = blob.ChangeChannel
+		}
+		if d.running > d.floor {
+			d.waiting[channel] = append(d.waiting[channel], datedWrite{d.running, d.now()})
+		}
+		d.running = 0
+	}
+	if d.running == 0 {
+		d.running = d.now()
+	}
+	for _, channel := range []partition.Channel{partition.ReplicaChannel, blob.ChangeChannel} {
+		if d.random.IntN(12) == 0 {
+			d.waiting[channel] = nil
 		}
 	}
 }
 
-func TestNoLastSyncTimeOutlastsAGapInRunTime(t *testing.T) {
-	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
-		isShown := func() bool { return must.Get(LastSync(ctx, w.rows[1], acme, *w.link(1))) != 0 }
-		for _, gap := range []int64{7, 3} {
-			w.rows[1].Advance(syncInterval)
-			must.Succeed(w, Progress{Term: w.link(1).Standing.Term, LastSync: base.TicksOf(w.rows[1].Now())}.write(ctx, w.rows[1], acme))
-			must.Succeed(w, w.keeper(1).step(ctx))
-			before := isShown()
-			w.rows[1].LastGap.Store(gap)
-			atOnce := isShown()
-			must.Succeed(w, w.keeper(1).step(ctx))
-			if !before || atOnce || isShown() {
-				w.Errorf("it is shown before gap %d: %t, after it: %t, and once the leader has run: %t", gap, before, atOnce, isShown())
+func (d *datedRange) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if command != watermarkCommand || string(request.Key) != "acme/queue" {
+		return d.Store.Execute(ctx, command, request)
+	}
+	now := d.now()
+	if len(request.Body) > 0 {
+		d.floor = now
+	}
+	delivered := now
+	if waiting := d.waiting[partition.Channel(request.Args[len(request.Args)-1])]; len(waiting) > 0 {
+		delivered = waiting[0].stamp - 1
+	}
+	d.work()
+	return wire.AppendInt(wire.AppendInt(nil, int64(delivered)), int64(now)), nil
+}
+
+func TestNoWriteThatIsDatedBeforeTheLastSyncTimeIsMissing(t *testing.T) {
+	for seed := range uint64(12) {
+		withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			w.rows[0].Split([]byte("acme/queue"))
+			k, queues := w.keeper(0), &datedRange{Store: w.rows[0], random: random, waiting: map[partition.Channel][]datedWrite{}}
+			k.Executor = queues
+			var highest base.Ticks
+			for round := range 150 {
+				switch random.IntN(30) {
+				case 0:
+					step := time.Duration(random.IntN(61)-30) * time.Second
+					w.rows[0].StepCalendar(step)
+					w.rows[1].StepCalendar(step)
+				case 1, 2:
+					queues.lag = time.Duration(random.IntN(2)) * 20 * time.Second
+				}
+				if round == 50 {
+					must.Get(w.sites[0].Accounts.SetChangeFeed(ctx, acme, "https://blobs.example", true, 0))
+					queues.hasEvents = true
+				}
+				for range 3 {
+					w.rows[0].Advance(time.Second)
+					w.rows[1].Advance(time.Second)
+					queues.work()
+				}
+				highest = max(highest, base.TicksOf(w.syncFor(k, 1)))
+				for channel, waiting := range queues.waiting {
+					if len(waiting) > 0 && waiting[0].date < highest {
+						w.Fatalf("seed %d, round %d: the Last Sync Time has passed a write that waits on channel %d", seed, round, channel)
+					}
+				}
 			}
-		}
-	})
+			if behind := w.rows[0].Now().Sub(highest.Time()); behind > 5*time.Minute {
+				w.Errorf("seed %d: the Last Sync Time is %s behind", seed, behind)
+			}
+		})
+	}
 }

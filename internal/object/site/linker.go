@@ -112,10 +112,7 @@ func (k *keeper) step(ctx context.Context) error {
 		}
 		k.inForce, k.skew = standing, k.link.Skew
 	}
-	if k.inForce.Role == partition.Alone {
-		return nil
-	}
-	return errors.Join(k.noteStepBack(ctx), k.playRole(ctx))
+	return k.playRole(ctx)
 }
 
 func (k *keeper) playRole(ctx context.Context) error {
@@ -149,12 +146,12 @@ func (k *keeper) sync(ctx context.Context) error {
 	progress, readErr := ReadProgress(ctx, k.Executor, k.name, k.inForce.Term)
 	arrived, eventsErr := k.followEvents(ctx)
 	ended, copyErr := k.copyRenames(ctx)
-	mark, markErr := takeWatermark(ctx, k.Executor, k.name, partition.ReplicaChannel)
+	mark, markErr := k.takeFloors(ctx, partition.ReplicaChannel)
 	if markErr = cmp.Or(markErr, copyErr); markErr == nil {
 		markErr = k.dropRenameCopies(ctx, ended, mark)
 	}
 	if markErr == nil && !k.link.Seeding {
-		k.synced.propose(arrived, mark)
+		k.synced.propose(min(arrived, mark.floor()), mark)
 	}
 	proposed, err := k.synced.proposed, k.sendAccount(ctx)
 	if is(err, errEarly) {
@@ -171,7 +168,7 @@ func (k *keeper) sync(ctx context.Context) error {
 		return k.change(ctx, func(l *account.Link) { l.Seeding = false })
 	case k.link.Seeding:
 		err = errors.Join(err, k.seed(ctx, &progress))
-	case err == nil && proposed != 0 && progress.yieldsTo(proposed, present):
+	case err == nil && proposed != 0 && k.synced.hasEvents == k.hasEvents() && progress.yieldsTo(proposed, present):
 		progress.LastSync = proposed
 	}
 	progress.Term = k.inForce.Term

@@ -18,9 +18,6 @@ type Progress struct {
 	// LastSync is the Last Sync Time. It is zero until the secondary has been seeded.
 	LastSync base.Ticks `cbor:"LastSync"`
 
-	// AcceptedAt is a run time of the account by which both sites' calendars had reached LastSync.
-	AcceptedAt base.Ticks `cbor:"AcceptedAt,omitempty"`
-
 	// Unseeded are the keys whose rows are yet to be put in the outbox. Once there are none, no such entry is later than SeededAt.
 	Unseeded []keys.Interval `cbor:"Unseeded"`
 	SeededAt base.Ticks      `cbor:"SeededAt"`
@@ -52,10 +49,6 @@ func runWriteProgress(tx partition.Tx, request partition.Request) ([]byte, error
 	}
 	next, err := parseProgress(request.Body, term)
 	if present, _ := tx.Present(); next.Term == term && old.yieldsTo(next.LastSync, present) {
-		next.AcceptedAt = old.AcceptedAt
-		if next.LastSync != old.LastSync {
-			next.AcceptedAt = base.TicksOf(tx.RunTime())
-		}
 		tx.Put(request.Key, partition.Row{Value: wire.Marshal(next)})
 	}
 	return nil, err
@@ -92,25 +85,20 @@ func (p Progress) write(ctx context.Context, executor partition.Executor, accoun
 }
 
 // LastSync returns the Last Sync Time. It is zero at a secondary that may have forgotten writes, since the row need not have gone back with those.
+// It is also zero while it lies in the future. It is true then too, but would mislead whoever compares it with a clock.
 func LastSync(ctx context.Context, executor partition.Executor, name string, link account.Link) (base.Ticks, error) {
 	progress, err := ReadProgress(ctx, executor, name, link.Standing.Term)
 	if err != nil {
 		return 0, err
 	}
-	if diverged, err := hasDiverged(ctx, executor, name, link); err != nil || diverged {
-		return 0, err
-	}
-	if now, err := progress.readTimes(ctx, executor, name); err != nil || progress.isVoid(now) {
+	least, latest, err := readFirstRange(ctx, executor, name)
+	if err != nil || hasDiverged(link, least) || progress.LastSync.Time().Sub(latest) > 2*maxEarly {
 		return 0, err
 	}
 	return progress.LastSync, nil
 }
 
-// hasDiverged reports whether the site is a secondary that has had a rebuild, a forced recovery or a forced seal since the link was made.
-func hasDiverged(ctx context.Context, executor partition.Executor, name string, link account.Link) (bool, error) {
-	if link.Standing.Role != partition.Secondary {
-		return false, nil
-	}
-	least, err := LeastVersion(ctx, executor, name)
-	return least > link.LeastVersion, err
+// hasDiverged reports whether a site with that least version is a secondary that has had a rebuild, a forced recovery or a forced seal since the link was made.
+func hasDiverged(link account.Link, leastVersion uint64) bool {
+	return link.Standing.Role == partition.Secondary && leastVersion > link.LeastVersion
 }

@@ -6,6 +6,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 )
 
 // KeepLinks lets replication go on after a rebuild that is known to have lost nothing, and that has raised the site's
@@ -34,5 +35,5 @@ func watchForDivergence(ctx context.Context, executor partition.Executor, name s
 		return nil
 	}
 	from := partition.Guard{Scope: partition.DivergenceScope + name, Version: link.LeastVersion + 1}
-	return catalog.RaiseMinVersion(ctx, executor, from, firstKeyOf(name))
+	return catalog.RaiseMinVersion(ctx, executor, from, keys.Interval{Start: []byte(name), End: keys.AfterPartition([]byte(name))})
 }

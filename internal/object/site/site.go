@@ -7,7 +7,7 @@
 // Invariants:
 //  1. In each term, only one site takes clients' writes. The secondary applies only the replicas of its own term.
 //  2. Once it is seeded, each partition key at the secondary shows a prefix of its history at the primary.
-//  3. The secondary has every write that the primary acknowledged before the Last Sync Time, and every change to the account. Their events have been delivered or copied.
+//  3. The secondary has every write that is dated before the Last Sync Time, and all that the primary acknowledged before its calendar showed that time, changes to the account included. Their events have been delivered or copied.
 //  4. A site is promoted only after all its ranges have stopped applying replicas, and the time of each has passed every stamp that it applied.
 //  5. In a planned failover, the primary stops serving, with an empty outbox, before the secondary is promoted.
 //  6. A site changes only from one account.State to one that may follow it, and never serves part of an account.
@@ -16,6 +16,7 @@ package site
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,17 +61,20 @@ func isOver(left keys.Interval) bool { return len(left.Start) == 0 || left.Empty
 
 var leastVersionCommand = &partition.Command{Op: 0xae, Name: "site.least-version", Effect: partition.Reads, Run: runLeastVersion}
 
-// runLeastVersion also replies with siteTimes. The releases before format 8 do not.
-func runLeastVersion(tx partition.Tx, request partition.Request) ([]byte, error) {
+// runLeastVersion also replies with a time that the true time is not after.
+func runLeastVersion(tx partition.Tx, _ partition.Request) ([]byte, error) {
 	present, uncertainty := tx.Present()
-	reply := wire.AppendInt(wire.AppendUint(nil, tx.LeastVersion()), present.Add(max(0, uncertainty)).UnixNano())
-	reply = wire.AppendUint(wire.AppendInt(reply, tx.LeastRunTime().UnixNano()), tx.MinVersion(string(request.Args)))
-	return wire.AppendInt(reply, newGap(tx, string(request.Key))), nil
+	return wire.AppendInt(wire.AppendUint(nil, tx.LeastVersion()), present.Add(max(0, uncertainty)).UnixNano()), nil
 }
 
 // LeastVersion is partition.Tx.LeastVersion in the first range of an account.
 func LeastVersion(ctx context.Context, executor partition.Executor, account string) (uint64, error) {
+	least, _, err := readFirstRange(ctx, executor, account)
+	return least, err
+}
+
+func readFirstRange(ctx context.Context, executor partition.Executor, account string) (leastVersion uint64, latest time.Time, err error) {
 	reply, err := executor.Execute(ctx, leastVersionCommand, partition.Request{Key: []byte(account)})
 	r := wire.NewReader(reply)
-	return r.Uint(), err
+	return r.Uint(), time.Unix(0, r.Int()), err
 }

@@ -16,6 +16,7 @@ import (
 var watermarkCommand = &partition.Command{Op: 0xa8, Name: "site.watermark", Effect: partition.Deletes, Run: runWatermark}
 
 // runWatermark logs a record, which proves that this server owns the range, and keeps any next owner's stamps above the answer.
+// A request with a body also asks for a floor.
 func runWatermark(tx partition.Tx, request partition.Request) ([]byte, error) {
 	r := wire.NewReader(request.Args)
 	account, channels := r.Text(), []partition.Channel(nil)
@@ -24,6 +25,9 @@ func runWatermark(tx partition.Tx, request partition.Request) ([]byte, error) {
 	}
 	tx.Lock()
 	tx.RaiseMinVersion(partition.Standing{}.Guard(account))
+	if len(request.Body) > 0 {
+		tx.Floor()
+	}
 	reply := wire.AppendInt(wire.AppendInt(nil, int64(base.TicksOf(tx.Watermark(account, channels...)))), int64(base.TicksOf(tx.Now())))
 	return append(reply, tx.Bounds().End...), r.Err()
 }
@@ -69,19 +73,36 @@ func (w Watermark) whole() rangeMark {
 	return all
 }
 
+// floor is a time that every range had reached.
+func (w Watermark) floor() base.Ticks {
+	least := base.Ticks(math.MaxInt64)
+	for _, r := range w {
+		least = min(least, r.latest)
+	}
+	return least
+}
+
 // Replicated returns the watermark of what the account sends to its other site.
 func Replicated(ctx context.Context, executor partition.Executor, account string) (Watermark, error) {
 	return takeWatermark(ctx, executor, account, partition.ReplicaChannel)
 }
 
-func takeWatermark(ctx context.Context, executor partition.Executor, account string, channels ...partition.Channel) (w Watermark, err error) {
+func takeWatermark(ctx context.Context, executor partition.Executor, account string, channels ...partition.Channel) (Watermark, error) {
+	return askRanges(ctx, executor, account, false, channels...)
+}
+
+func askRanges(ctx context.Context, executor partition.Executor, account string, floors bool, channels ...partition.Channel) (w Watermark, err error) {
+	var body []byte
+	if floors {
+		body = []byte{1}
+	}
 	args := wire.AppendBytes(nil, account)
 	for _, channel := range channels {
 		args = append(args, byte(channel))
 	}
 	var mu sync.Mutex
 	err = walk(ctx, executor, account, func(ctx context.Context, left keys.Interval) ([]byte, error) {
-		reply, err := executor.Execute(ctx, watermarkCommand, partition.Request{Key: left.Start, Args: args})
+		reply, err := executor.Execute(ctx, watermarkCommand, partition.Request{Key: left.Start, Args: args, Body: body})
 		r := wire.NewReader(reply)
 		mu.Lock()
 		defer mu.Unlock()

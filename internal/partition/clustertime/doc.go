@@ -43,9 +43,6 @@ type Reading struct {
 
 	// BootedAt is Boot.BootedAt for the server that is told, or zero. It falls when run time has been set back for good.
 	BootedAt int64
-
-	// Gap names the last span of time that run time may have missed, such as an outage or all before the founding.
-	Gap int64
 }
 
 // Calendar is calendar time, in Unix nanoseconds, or zero if the time is not known.

@@ -55,7 +55,6 @@ type followerState struct {
 	sag  time.Duration // What the last reading took off it.
 
 	offset, uncertainty time.Duration // As in Reading.
-	gap                 int64
 
 	jumpedAtReading time.Duration // Instant.Jumped when the time was last heard,
 	jumpedAtAttempt time.Duration // and when the server last gave up asking for it.
@@ -103,7 +102,7 @@ func (f *Follower) Hear(told *Reading, asked, now Instant) {
 	}
 	s.hold(most)
 	s.latest = max(most+told.Slack, s.held)
-	s.known, s.offset, s.gap = true, told.Offset, told.Gap
+	s.known, s.offset = true, told.Offset
 	s.jumpedAtReading, s.jumpedAtAttempt, s.waitEnds = now.Jumped, now.Jumped, 0
 }
 
@@ -136,7 +135,7 @@ func (f *Follower) Read(uptime time.Duration) Reading {
 	if !s.known {
 		return Reading{Uncertainty: s.uncertainty}
 	}
-	return Reading{Run: int64(s.earliest + uptime), Offset: s.offset, Uncertainty: s.uncertainty, Gap: s.gap}
+	return Reading{Run: int64(s.earliest + uptime), Offset: s.offset, Uncertainty: s.uncertainty}
 }
 
 // Latest returns the latest that run time can be. Timers start from it.

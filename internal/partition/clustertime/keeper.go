@@ -36,8 +36,7 @@ type Keeper struct {
 	run      time.Duration // Run time at the start of the term. Until it is settled, the least that it can be.
 	slack    time.Duration // As in Reading.
 	calendar calendar
-	founded  bool  // The cluster has had a time.
-	gap      int64 // As in Reading.
+	founded  bool // The cluster has had a time.
 
 	settled  bool
 	calledAt time.Duration
@@ -56,7 +55,7 @@ type Keeper struct {
 func NewKeeper(stored Record) *Keeper {
 	k := &Keeper{
 		servers: map[string]*server{}, boots: map[string]Boot{},
-		run: time.Duration(stored.Time), founded: stored.Time != 0, gap: stored.Gap, storedOffset: stored.Offset,
+		run: time.Duration(stored.Time), founded: stored.Time != 0, storedOffset: stored.Offset,
 		calendar: calendar{offset: stored.Offset, provisional: stored.Provisional, shortfall: stored.Shortfall},
 	}
 	maps.Copy(k.boots, stored.Servers)
@@ -114,7 +113,7 @@ func (k *Keeper) Read(now time.Duration) Reading {
 	if !k.settled || k.undurable > 0 {
 		return Reading{Uncertainty: k.calendar.uncertainty}
 	}
-	return Reading{Run: int64(k.run + now), Offset: k.calendar.offset, Uncertainty: k.calendar.uncertainty, Slack: k.slack, Gap: k.gap}
+	return Reading{Run: int64(k.run + now), Offset: k.calendar.offset, Uncertainty: k.calendar.uncertainty, Slack: k.slack}
 }
 
 // Settled reports whether the leader knows the time. If not, it is waiting for machines.
@@ -249,7 +248,7 @@ func (k *Keeper) update(now time.Duration, awaited bool) *Update {
 		k.undurable++
 	}
 	record := Record{
-		Time: int64(k.run + now), Servers: maps.Clone(k.boots), Gap: k.gap,
+		Time: int64(k.run + now), Servers: maps.Clone(k.boots),
 		Offset: k.calendar.offset, Provisional: k.calendar.provisional, Shortfall: k.calendar.shortfall,
 	}
 	return &Update{record, awaited}

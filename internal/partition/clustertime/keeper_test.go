@@ -270,34 +270,3 @@ func TestRunTimeNeverGainsOnTheTrueTime(t *testing.T) {
 		w.expect(0, lowest)
 	}
 }
-
-func TestOnlyTimeThatMayHaveGoneUncountedIsAGap(t *testing.T) {
-	for name, tc := range map[string]struct {
-		timeService, gap bool
-		story            func(w *world)
-	}{
-		"an election":                        {story: (*world).elect},
-		"most machines reboot":               {story: func(w *world) { w.boot(w.machines[:2]...); w.elect() }},
-		"synchronised clocks measure it":     {timeService: true, story: func(w *world) { w.outage(time.Hour, 0) }},
-		"other clocks do not":                {gap: true, story: func(w *world) { w.outage(time.Hour, 0) }},
-		"the clocks are set back as far":     {gap: true, story: func(w *world) { w.outage(time.Hour, -time.Hour) }},
-		"a rebuild has lost the stored time": {gap: true, story: func(w *world) { w.stored = Record{}; w.elect() }},
-		"most are set back, against an uptime": {gap: true, story: func(w *world) {
-			w.now += time.Hour
-			w.boot(w.machines[:2]...)
-			w.machines[0].wall, w.machines[1].wall = -time.Hour, -time.Hour
-			w.elect()
-		}},
-	} {
-		w := newWorld(t, 3, tc.timeService)
-		w.run(5 * time.Second)
-		before := w.machines[0].told.Gap
-		tc.story(w)
-		w.run(5 * time.Second)
-		w.elect()
-		w.run(5 * time.Second)
-		if after := w.machines[0].told.Gap; after == 0 || (after != before) != tc.gap {
-			t.Errorf("%s: the last gap was %d, and is %d", name, before, after)
-		}
-	}
-}

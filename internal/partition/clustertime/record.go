@@ -15,8 +15,6 @@ type Record struct {
 	// Shortfall is how far both clocks of one machine were ahead of the calendar when a leader could not tell whether
 	// that machine had jumped or the others had been paused. It lasts until the wall clocks of a majority agree.
 	Shortfall time.Duration `cbor:"Shortfall,omitempty"`
-
-	Gap int64 `cbor:"Gap,omitempty"` // As in Reading.
 }
 
 // Boot says when a server's machine last booted. With it, that machine's uptime tells run time.

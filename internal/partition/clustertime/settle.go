@@ -3,7 +3,6 @@ package clustertime
 import (
 	"errors"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -55,26 +54,8 @@ func (k *Keeper) settle(c Cluster, p poll, now time.Duration) bool {
 		k.forgetDates()
 	}
 	k.start(run, now)
-	if !confirmed && !p.bearingOut(run).hasMajority() {
-		k.noteGap()
-	}
 	return true
 }
-
-// bearingOut returns the machines that bear out a run time. A wall clock that is not synchronised needs an uptime beside it.
-// None does if an uptime disagrees, since the wall clocks may all have been set back.
-func (p poll) bearingOut(run time.Duration) poll {
-	agrees := func(says bounds) bool { return (says.nearest(run) - run).Abs() <= Tolerance }
-	uptimes := p.dated().votes
-	disputed := slices.ContainsFunc(uptimes, func(v vote) bool { return !agrees(v.run) })
-	return p.where(func(v vote) bool {
-		trusted := len(uptimes) > 0 || v.synchronised && v.stored.Synchronised
-		return !disputed && (v.dated || trusted && agrees(v.wall.plus(-v.stored.WallOffset)))
-	})
-}
-
-// noteGap gives a name that no earlier gap has had, even if the stored time was lost.
-func (k *Keeper) noteGap() { k.gap = max(k.gap+1, int64(k.run)) }
 
 func (k *Keeper) start(run, now time.Duration) {
 	k.run, k.founded, k.settled, k.calendar.trimmedAt = run, true, true, now
@@ -96,7 +77,6 @@ func (k *Keeper) found(p poll, waited bool, now time.Duration) bool {
 	}
 	k.calendar.provisional = true
 	k.start(calendar, now)
-	k.noteGap()
 	return true
 }
 
@@ -145,7 +125,6 @@ func (k *Keeper) Accept(c Cluster, now time.Duration) (step time.Duration, updat
 			k.run = calendar
 		}
 		k.start(k.run, now)
-		k.noteGap()
 		k.forgetDates()
 	}
 	step = k.calendar.set(calendar - k.run)

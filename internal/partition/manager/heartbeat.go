@@ -36,7 +36,7 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 	}
 	orders := partition.ServerOrders{
 		Manager: m.term.Epoch(), RunTime: told.Run, CalendarOffset: told.Offset, ClockUncertainty: told.Uncertainty, TimeSlack: told.Slack,
-		BootedAt: told.BootedAt, Gap: told.Gap, LeastVersion: m.least,
+		BootedAt: told.BootedAt, LeastVersion: m.least,
 	}
 	var standing time.Duration
 	var latest, usual throughput

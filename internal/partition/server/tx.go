@@ -178,7 +178,11 @@ func (t *tx) Present() (time.Time, time.Duration) {
 	return time.Unix(0, cluster.Calendar()).UTC(), cluster.Uncertainty + missed
 }
 
-func (t *tx) LastGap() int64 { return t.r.server.clock.read().Gap }
+func (t *tx) Floor() time.Time {
+	at := t.now()
+	t.r.commits.atLogEnd(func(uint64) { t.r.clock.floor.raise(at.run) })
+	return at.timestamp().time()
+}
 
 // now gives each command that may write a time of its own.
 func (t *tx) now() moment {
