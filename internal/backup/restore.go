@@ -21,6 +21,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
+	"strake/internal/object/events"
 	"strake/internal/object/ingest"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -439,7 +440,10 @@ func (r *restore) load(ctx context.Context) error {
 		return nil
 	}
 	r.Progress.begin("loading", 0)
-	err := r.fillPools(ctx, pools, mappings)
+	err := r.loadFeedMemories(ctx)
+	if err == nil {
+		err = r.fillPools(ctx, pools, mappings)
+	}
 	if err == nil {
 		err = errors.Join(r.share(ctx, r.archive, loadsPerNode, tasks), r.saveState())
 	}
@@ -447,6 +451,30 @@ func (r *restore) load(ctx context.Context) error {
 		r.releasePools(ctx, pools)
 	}
 	return err
+}
+
+// loadFeedMemories comes first, since a backup may have a change both in its blob's outbox and in the change feed. It is forwarded as soon as it is loaded.
+func (r *restore) loadFeedMemories(ctx context.Context) error {
+	if len(r.state.Next) > 0 {
+		return nil
+	}
+	var memories []mapping
+	for _, a := range r.accounts {
+		for _, prefix := range events.FeedMemory(a.Name) {
+			memories = append(memories, mapping{From: prefix, To: prefix})
+		}
+	}
+	slices.SortFunc(memories, func(a, b mapping) int { return bytes.Compare(a.From, b.From) })
+	var tasks []*task
+	for _, source := range r.ranges {
+		request := loadRequest{Archive: r.archive.access(), Scope: r.state.Scope, Range: source, Mappings: overlapping(memories, source.Bounds), TimerShift: r.state.TimerShift}
+		if len(request.Mappings) > 0 {
+			tasks = append(tasks, &task{run: func(ctx context.Context, worker rpc.Caller) error {
+				return request.callUntilDone(ctx, worker, func(loadReply) error { return nil })
+			}})
+		}
+	}
+	return r.share(ctx, r.archive, loadsPerNode, tasks)
 }
 
 func (r *restore) loadRange(ctx context.Context, worker rpc.Caller, index int, request *loadRequest) error {

@@ -116,6 +116,7 @@ func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Sta
 	go site.Linker{Executor: executor, Courier: courier, Frontends: p.frontends, Log: p.log.With("role", "linker")}.Run(term)
 	go account.Revoker{Executor: executor, Log: p.log.With("role", "revoker")}.Run(term)
 	go account.Lifecycle{Executor: executor, Format: p.format, Log: p.log.With("role", "lifecycle")}.Run(term)
+	go events.Trimmer{Executor: executor, Format: p.format, Forwarded: site.Forwarded, Log: p.log.With("role", "events")}.Run(term)
 	go events.FeedCloser{Executor: executor, Log: p.log.With("role", "events")}.Run(term)
 }
 

@@ -19,7 +19,7 @@ import (
 const copiesPerCommand = 1024
 
 var (
-	listSpoolsCommand = &partition.Command{Op: 0xb1, Name: "events.list-spools", Effect: partition.Reads, Bulk: true, Run: runListSpools}
+	listSpoolsCommand = &partition.Command{Op: 0xb1, Name: "events.list-spools", Effect: partition.Reads, Bulk: true, Run: listingSpools(isBusy)}
 	copyCommand       = &partition.Command{Op: 0xb2, Name: "events.copy", Effect: partition.Deletes, Bulk: true, Run: runCopy}
 	takeCopiesCommand = &partition.Command{Op: 0xb3, Name: "events.take-copies", Effect: partition.Deletes, Bulk: true, Replication: partition.Local, Run: runTakeCopies}
 )
@@ -41,28 +41,29 @@ func AsEntry(key []byte) []byte {
 	return key
 }
 
-// runListSpools replies with where to go on, and with the spools that have a subscription's entries or copies.
-func runListSpools(tx partition.Tx, request partition.Request) ([]byte, error) {
-	var listed []byte
-	left := keys.Interval{Start: request.Key, End: request.Args}
-	for range copiesPerCommand {
-		rows := tx.Scan(left)
-		if !rows.Next() {
-			return append(wire.AppendBytes(nil, tx.Bounds().End), listed...), rows.Err()
+// listingSpools makes a command that replies with where to go on, and with the spools that match. A failure to read fails it by itself.
+func listingSpools(matches func(tx partition.Tx, boundary []byte) bool) func(partition.Tx, partition.Request) ([]byte, error) {
+	return func(tx partition.Tx, request partition.Request) ([]byte, error) {
+		var listed []byte
+		left := keys.Interval{Start: request.Key, End: request.Args}
+		for range copiesPerCommand {
+			rows := tx.Scan(left)
+			if !rows.Next() {
+				return append(wire.AppendBytes(nil, tx.Bounds().End), listed...), rows.Err()
+			}
+			boundary := bytes.Clone(keys.Boundary(rows.Key()))
+			if matches(tx, boundary) {
+				listed = wire.AppendBytes(listed, boundary)
+			}
+			left.Start = keys.AfterPartition(boundary)
 		}
-		boundary := bytes.Clone(keys.Boundary(rows.Key()))
-		if tx.Entries(boundary, subscriptionChannel, 0).Next() || tx.Scan(copiesBefore(boundary, math.MaxInt64)).Next() {
-			listed = wire.AppendBytes(listed, boundary) // A failure to read fails the command by itself.
-		}
-		left.Start = keys.AfterPartition(boundary)
+		return append(wire.AppendBytes(nil, left.Start), listed...), nil
 	}
-	return append(wire.AppendBytes(nil, left.Start), listed...), nil
 }
 
-// BusySpools returns those of an account's subscriptions' spools that have entries or copies.
-func BusySpools(ctx context.Context, executor partition.Executor, account string) (spools []Spool, err error) {
+func listSpools(ctx context.Context, executor partition.Executor, command *partition.Command, account string) (spools []Spool, err error) {
 	for left := keys.Prefixed(Prefix(account)); len(left.Start) > 0 && !left.Empty(); {
-		reply, err := executor.Execute(ctx, listSpoolsCommand, partition.Request{Key: left.Start, Args: left.End})
+		reply, err := executor.Execute(ctx, command, partition.Request{Key: left.Start, Args: left.End})
 		if err != nil {
 			return nil, err
 		}
@@ -72,6 +73,15 @@ func BusySpools(ctx context.Context, executor partition.Executor, account string
 		}
 	}
 	return spools, nil
+}
+
+func isBusy(tx partition.Tx, boundary []byte) bool {
+	return tx.Entries(boundary, subscriptionChannel, 0).Next() || tx.Scan(copiesBefore(boundary, math.MaxInt64)).Next()
+}
+
+// BusySpools returns those of an account's subscriptions' spools that have entries or copies.
+func BusySpools(ctx context.Context, executor partition.Executor, account string) ([]Spool, error) {
+	return listSpools(ctx, executor, listSpoolsCommand, account)
 }
 
 // Copied describes a spool by the stamps of its entries.

@@ -2,11 +2,8 @@ package events
 
 import (
 	"bytes"
-	"encoding/binary"
 	"strings"
-	"time"
 
-	"github.com/zeebo/xxh3"
 
 	"strake/internal/base"
 	"strake/internal/object/blob"
@@ -21,15 +18,6 @@ const (
 	horizonRow = "h" // The stamp below which the seen rows have been discarded.
 	seenRows   = "s" // And a change's stamp, and a hash of its blob's name.
 	copyRows   = "w" // And the stamp of an entry that waits.
-)
-
-const (
-	// A spool recognizes the repeat of a change for at least repeatWindow after it was made. Only an owner
-	// that was paused for longer, or that died with so old a backlog, can get a second copy past it.
-	repeatWindow = time.Hour
-
-	// horizonStep is how much of the window is discarded at a time.
-	horizonStep = 10 * time.Minute
 )
 
 const service = "/events/"
@@ -54,78 +42,49 @@ func (s Spool) Boundary() []byte { return keys.AppendEscaped(Prefix(s.Account), 
 
 // Commands are those that run at a spool's owner.
 func Commands() []*partition.Command {
-	return []*partition.Command{spoolCommand, readCursorCommand, advanceCursorCommand, closeSegmentCommand, listSpoolsCommand, copyCommand, takeCopiesCommand}
+	return []*partition.Command{spoolCommand, readCursorCommand, advanceCursorCommand, closeSegmentCommand, listSpoolsCommand, copyCommand, takeCopiesCommand,
+		isWaitingCommand, listSeenCommand, raiseHorizonCommand}
 }
 
 // A change has been acknowledged, so its event must go on even if the cluster is full.
 var spoolCommand = &partition.Command{Op: 0xa0, Name: "events.spool", Effect: partition.Deletes, Bulk: true, Replication: partition.Local, Run: runSpool}
 
+// runSpool may be told a horizon, since which the sender has found that all the changes below it still wait. If there
+// is such a change and the spool has another horizon, it takes nothing, and replies with its own. See repeats.go.
 func runSpool(tx partition.Tx, request partition.Request) ([]byte, error) {
 	boundary, channel := keys.Boundary(request.Key), subscriptionChannel
 	if SpoolOf(string(boundary)).Destination == blob.FeedContainer {
 		channel = FeedChannel
 	}
 	tx.Lock(boundary)
-	horizon, expires, err := readHorizon(tx, boundary)
+	horizon, err := readHorizon(tx, boundary)
 	if err != nil {
 		return nil, err
 	}
-	if wanted := base.TicksOf(tx.Now().Add(-repeatWindow).Truncate(horizonStep)); wanted > horizon || expires.IsZero() {
-		horizon = max(horizon, wanted)
-		raiseHorizon(tx, boundary, horizon, tx.RunTime().Add(repeatWindow+horizonStep))
-	}
+	args := wire.NewReader(request.Args)
+	checked := args.Len() == 0 || base.Ticks(args.Int()) == horizon // An owner of 0.8.0 cannot check.
+	var stored, seenKeys [][]byte
 	for r := wire.NewReader(request.Body); r.Len() > 0; {
-		stored := r.Bytes()
 		var change blob.ChangeRecord
-		if err := change.UnmarshalBinary(stored); err != nil {
+		stored = append(stored, r.Bytes())
+		if err := change.UnmarshalBinary(stored[len(stored)-1]); err != nil {
 			return nil, err
 		}
-		if base.Ticks(change.Stamp) >= horizon {
-			key := seenKey(boundary, &change)
-			if _, seen, err := tx.Get(key); err != nil {
-				return nil, err
-			} else if seen {
-				continue
-			}
-			tx.Put(key, partition.Row{})
+		if base.Ticks(change.Stamp) < horizon && !checked {
+			return wire.AppendInt(nil, int64(horizon)), nil
 		}
-		tx.Emit(boundary, channel, stored)
+		seenKeys = append(seenKeys, seenKey(boundary, horizon, &change))
+	}
+	for i, key := range seenKeys {
+		if _, seen, err := tx.Get(key); err != nil {
+			return nil, err
+		} else if seen {
+			continue
+		}
+		tx.Put(key, partition.Row{})
+		tx.Emit(boundary, channel, stored[i])
 	}
 	return nil, nil
-}
-
-func seenFrom(boundary []byte, stamp base.Ticks) []byte {
-	return binary.BigEndian.AppendUint64(keys.AppendRow(boundary, seenRows), uint64(stamp))
-}
-
-func seenKey(boundary []byte, change *blob.ChangeRecord) []byte {
-	hash := xxh3.HashString128(change.Container + "/" + change.Name).Bytes()
-	return append(seenFrom(boundary, base.Ticks(change.Stamp)), hash[:]...)
-}
-
-func readHorizon(tx partition.Tx, boundary []byte) (horizon base.Ticks, expires time.Time, err error) {
-	row, found, err := tx.Get(keys.AppendRow(boundary, horizonRow))
-	if err != nil || !found {
-		return 0, time.Time{}, err
-	}
-	r := wire.NewReader(row.Value)
-	return base.Ticks(r.Int()), row.ExpiresAt, r.Err()
-}
-
-func raiseHorizon(tx partition.Tx, boundary []byte, horizon base.Ticks, expires time.Time) {
-	tx.Discard(keys.Interval{Start: seenFrom(boundary, 0), End: seenFrom(boundary, horizon)})
-	tx.Put(keys.AppendRow(boundary, horizonRow), partition.Row{Value: wire.AppendInt(nil, int64(horizon)), ExpiresAt: expires})
-}
-
-// Expire forgets the changes that a spool has seen, once it has been idle for the whole window.
-func Expire(tx partition.Tx, key []byte) error {
-	boundary := keys.Boundary(key)
-	tx.Lock(boundary)
-	horizon, expires, err := readHorizon(tx, boundary)
-	if err == nil && !expires.IsZero() && !expires.After(tx.RunTime()) {
-		raiseHorizon(tx, boundary, max(horizon, base.TicksOf(tx.Now().Add(-repeatWindow))), time.Time{})
-	}
-	return err
 }
 
 // parseSpooled returns the changes in some of a spool's entries.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"strake/internal/base"
+	"strake/internal/object/blob"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/wire"
@@ -85,6 +86,15 @@ func (w Watermark) floor() base.Ticks {
 // Replicated returns the watermark of what the account sends to its other site.
 func Replicated(ctx context.Context, executor partition.Executor, account string) (Watermark, error) {
 	return takeWatermark(ctx, executor, account, partition.ReplicaChannel)
+}
+
+// Forwarded is for events.Trimmer.
+func Forwarded(ctx context.Context, executor partition.Executor, account string) (base.Ticks, error) {
+	mark, err := takeWatermark(ctx, executor, account, blob.ChangeChannel)
+	if err != nil {
+		return 0, err
+	}
+	return mark.whole().delivered, nil
 }
 
 func takeWatermark(ctx context.Context, executor partition.Executor, account string, channels ...partition.Channel) (Watermark, error) {
