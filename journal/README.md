@@ -66,7 +66,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [split-policy](split-policy.md) | A hot range splits many ways at once, within half a second of a surge, into parts of a quarter of a server's share, but not through a much-listed page or where keys are being added. |
 | [balancing](balancing.md) | A range weighs the larger of its shares of requests and CPU, and limits with inertia keep it from moving by chance. |
 | [range-map](range-map.md) | The map travels in pieces, the one that a request awaits first, and load splits only at short keys. |
-| [last-sync-time](last-sync-time.md) | The Last Sync Time is defined by the writes' own timestamps, and each range stores it as a floor. |
+| [last-sync-time](last-sync-time.md) | The Last Sync Time is defined by the writes' own timestamps, and each range closes it first. |
 | [run-time](run-time.md) | Timers run on a time that only uptimes move, and the calendar is an offset from it. |
 
 ## Blobs, tables and queues

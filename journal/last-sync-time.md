@@ -13,8 +13,8 @@ Each fix added evidence that a calendar had been set back: the run time at which
 | More evidence | A site whose machines have all rebooted cannot tell a short outage from a long one in which its clocks were set back. |
 | The least timestamp of the ranges, and nothing else | It is always true. But after a step back every range is ahead, so it would lie in the future for as long, and mislead the usual program, which compares it with its own clock. |
 | Ranges that are behind raise their clocks to the leader's reading | It needs no minimum, but lets one wrong reading misdate all of an account's writes for good. |
-| A floor that is stored some minutes ahead, so that idle ranges write less | The next owner must start from it, so every failover would date writes in the future. |
-| **The least of the ranges' floors and of the calendar** | It is true by the writes' dates whatever the clocks do, and true by a right clock whenever the primary's calendar is right. |
+| A closed timestamp that is stored some minutes ahead, so that idle ranges write less | The next owner must start from it, so every failover would date writes in the future. |
+| **The least of the ranges' closed timestamps and of the calendar** | It is true by the writes' dates whatever the clocks do, and true by a right clock whenever the primary's calendar is right. |
 
 So the promise has changed. If both calendars were ahead, a program that goes by its own clock can be misled, in cases that 0.8.0 would have hidden. One that goes by the date that its write was given cannot be, in any case.
 A time that is in the future is still not shown. That takes no stored state, and nothing rests on it.
@@ -22,16 +22,16 @@ A time that is in the future is still not shown. That takes no stored state, and
 ## Our wrong guess
 
 We first took the definition to hold already, since each watermark logs a record, and a range's timestamps never go back across owners. But a write takes its timestamp when its command runs, and its outbox entry gets a later stamp when it commits.
-A watermark between the two saw an empty outbox. That is [sync-time-passes-write](bugs/sync-time-passes-write.md), and it is why a floor must also shut out the writes that are running.
+A watermark between the two saw an empty outbox. That is [sync-time-passes-write](bugs/sync-time-passes-write.md), and it is why a closed timestamp must also shut out the writes that are running.
 
 ## Splits, merges, failovers and upgrades
 
-The floor is the time of a record in the range's log, so it needs no state of its own. A next owner replays it, both halves of a split inherit it with the checkpoint, and a merge keeps the later of two.
-A forced recovery that forgets a range's log forgets its floors too. It also stops the link.
+The closed timestamp is the time of a record in the range's log, so it needs no state of its own. A next owner replays it, both halves of a split inherit it with the checkpoint, and a merge keeps the later of two.
+A forced recovery that forgets a range's log forgets its closed timestamps too. It also stops the link.
 
-Nothing new is stored, so this does not wait for format 9. An owner of 0.8.0 ignores the request for a floor, and is as it was. A secondary of 0.8.0 finds no `AcceptedAt` in the progress, and then hides only a time that is in the future.
+Nothing new is stored, so this does not wait for format 9. An owner of 0.8.0 ignores the request for a closed timestamp, and is as it was. A secondary of 0.8.0 finds no `AcceptedAt` in the progress, and then hides only a time that is in the future.
 
 ## The cost
 
-Each range of a linked account logs one record every 3 s, or three if the account has events. That is what it did before, since the floors ride on the watermarks' records. The leader makes two reads fewer in each round.
-A write compares its time with one more number. One that is running at the instant of a floor is sent again by the router. A seed asks for a watermark every 50 ms, which would starve slow writes, so it asks for no floor.
+Each range of a linked account logs one record every 3 s, or three if the account has events. That is what it did before, since the closed timestamps ride on the watermarks' records. The leader makes two reads fewer in each round.
+A write compares its time with one more number. One that is running at the instant of a closed timestamp is sent again by the router. A seed asks for a watermark every 50 ms, which would starve slow writes, so it asks for no closed timestamp.

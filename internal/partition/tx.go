@@ -54,8 +54,8 @@ type Tx interface {
 	// far most machines' clocks are ahead of it, or zero if they agree with it. It includes a pause that the server's time may have missed.
 	Present() (now time.Time, uncertainty time.Duration)
 
-	// Floor returns Now, and lets no write with an earlier Now commit any more. It holds under later owners only if the command writes.
-	Floor() time.Time
+	// CloseTimestamp returns Now, and lets no write with an earlier Now commit any more. It holds under later owners only if the command writes.
+	CloseTimestamp() time.Time
 
 	// DependOn says that the answer depends on whether RunTime has reached a moment, such as the end of a lease.
 	// If it has, no write that went by an earlier time can appear after the answer, under any owner. The zero time is never reached.

@@ -14,11 +14,11 @@ The leader read the calendar, and waited for the outbox entries that existed aft
 
 ## Fix
 
-Each range stores its time as a floor, and retries the writes that have taken an earlier one (`partition.Tx.Floor`). The leader proposes no time above the least floor. It reads the account again after the floors, and starts afresh if that has gained events.
+Each range stores its time as a closed timestamp, and retries the writes that have taken an earlier one (`partition.Tx.CloseTimestamp`). The leader proposes no time above the least closed timestamp. It reads the account again after the closed timestamps, and starts afresh if that has gained events.
 
 ## Tests
 
-`TestNoWriteIsDatedBelowAFloor`, in `internal/partition/server`, and `TestNoWriteThatIsDatedBeforeTheLastSyncTimeIsMissing`, in `internal/object/site`.
+`TestNoWriteIsDatedBeforeAClosedTimestamp`, in `internal/partition/server`, and `TestNoWriteThatIsDatedBeforeTheLastSyncTimeIsMissing`, in `internal/object/site`.
 `TestAWriteThatTheSecondaryLacksIsDatedAfterItsLastSyncTime`, in `test/sites`, checks the new promise on real processes.
 
 ## Cost

@@ -25,6 +25,11 @@ var outboxMutations = []mutation{
 	{6, "a spool takes a change twice",
 		one("object/events/spool.go", "} else if seen {", "} else if seen && false {")},
 
+	{6, "a spool takes a paused owner's change from below its horizon",
+		one("object/events/spool.go", "< horizon && !checked {", "< horizon && !checked && false {")},
+	{16, "a spool drops a change that has been restored below its horizon",
+		one("object/events/repeats.go", "} else if !r.Bool() {", "} else if !r.Bool() || true {")},
+
 	{6, "a second publisher replaces a file of the change feed",
 		one("object/events/feed.go", `int64(through), blob.Conditions{IfNoneMatch: "*"})`, "int64(through), blob.Conditions{})")},
 }

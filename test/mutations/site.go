@@ -18,12 +18,12 @@ var siteMutations = []mutation{
 	{11, "the secondary applies changes from its own future",
 		one("object/site/apply.go", "i.Stamp() > a.latest", "false")},
 
-	{11, "a write commits below the floor of a Last Sync Time",
-		one("partition/server/range_clock.go", " || at < c.floor.load()", "")},
-	{11, "the Last Sync Time passes the floor of a range whose events are behind",
-		one("object/site/last_sync.go", "min(present, changes.floor())", "present")},
-	{11, "the Last Sync Time passes the floor of a range that is behind",
-		one("object/site/linker.go", "min(arrived, mark.floor())", "arrived")},
+	{11, "a write commits before the closed timestamp of a Last Sync Time",
+		one("partition/server/range_clock.go", " || at < c.closed.load()", "")},
+	{11, "the Last Sync Time passes the closed timestamp of a range whose events are behind",
+		one("object/site/last_sync.go", "min(present, changes.closed())", "present")},
+	{11, "the Last Sync Time passes the closed timestamp of a range that is behind",
+		one("object/site/linker.go", "min(arrived, mark.closed())", "arrived")},
 
 	{1, "a watermark passes entries that are still waiting", []edit{
 		{"object/site/watermark.go", "return w.ShortOf(w)", "return 0"},

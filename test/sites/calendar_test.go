@@ -113,7 +113,7 @@ func TestAWriteThatTheSecondaryLacksIsDatedAfterItsLastSyncTime(t *testing.T) {
 	second.Kill(second.IDs(admin.Frontend)...)
 
 	stepCalendar(t, first, step, 0)
-	first.Restart(first.IDs(admin.Frontend)...) // The ranges' new owners know the floors only from their logs.
+	first.Restart(first.IDs(admin.Frontend)...) // The ranges' new owners know the closed timestamps only from their logs.
 	var dated time.Time
 	first.Await("a write", func() error {
 		put, err := blobs.UploadBuffer(ctx, "scans", "a", nil, nil)

@@ -14,7 +14,7 @@ import (
 
 // Commands are the catalog's own. Those made by EntryCommand are their services' to list.
 func Commands() []*partition.Command {
-	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, dropAccess, narrowAccess, evict, remove, restore, stage, publish, release, enforce,
+	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, dropAccess, narrowAccess, evict, remove, restore, stage, findStaged, publish, release, enforce,
 		take, swap, evictReplica, leap, noteGuarded, listRevocations, endRevocation, access.EmptyRead}
 }
 

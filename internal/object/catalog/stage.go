@@ -9,6 +9,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/wire"
 )
 
 // stagedLife is how long a restore from a backup may take. One that is abandoned is discarded after that.
@@ -59,6 +60,33 @@ func (c *Catalog) IsPublished(ctx context.Context, s Staging) (bool, error) {
 	return false, nil
 }
 
+// HasStaged reports whether any of an account's names has a generation that is waiting to be published. It needs format 9.
+func (c *Catalog) HasStaged(ctx context.Context, account string) (bool, error) {
+	for left := c.service.EntryKeys(account); len(left.Start) > 0; {
+		reply, err := c.executor.Execute(ctx, findStaged, partition.Request{Key: left.Start, Args: left.End})
+		r := wire.NewReader(reply)
+		if found := r.Bool(); found || err != nil {
+			return found, err
+		}
+		left.Start = r.Rest()
+	}
+	return false, nil
+}
+
+// runFindStaged replies whether it has found one, and with the key to go on from, if there is one.
+func runFindStaged(tx partition.Tx, request partition.Request) ([]byte, error) {
+	rows := tx.Scan(keys.Interval{Start: request.Key, End: request.Args})
+	for scanned := 0; rows.Next(); scanned += len(rows.Row().Value) {
+		if scanned > maxListBytes {
+			return append(wire.AppendBool(nil, false), rows.Key()...), nil
+		}
+		if entry, err := parseEntry(rows.Row().Value); err != nil || entry.staged {
+			return wire.AppendBool(nil, true), err
+		}
+	}
+	return wire.AppendBool(nil, false), rows.Err()
+}
+
 // Filling returns an executor whose commands are applied only while no client can use the staged generation's keys. Whatever
 // discards them, or brings them from another site, first raises the minimum version. It is for one goroutine.
 func (c *Catalog) Filling(s Staging) partition.Executor { return &filling{catalog: c, staging: s} }
@@ -96,6 +124,8 @@ func (c *Catalog) Publish(ctx context.Context, account string, entry Entry) erro
 var (
 	stage   = &partition.Command{Op: 0x1e, Name: "catalog.stage", Effect: partition.Writes, Run: runStage}
 	publish = &partition.Command{Op: 0x1f, Name: "catalog.publish", Effect: partition.Deletes, Run: runPublish}
+
+	findStaged = &partition.Command{Op: 0xb7, Name: "catalog.find-staged", Effect: partition.Reads, Bulk: true, Run: runFindStaged}
 )
 
 func runStage(tx partition.Tx, request partition.Request) ([]byte, error) {

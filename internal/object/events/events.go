@@ -6,7 +6,7 @@
 // range never waits for anything outside the cluster, and each destination has one sender and a backlog of its own.
 //
 // Invariants:
-//  1. Every change that committed under a watch enters that watch's spool once, however late a repeat comes. No other change does.
+//  1. Every change that committed under a watch reaches that watch's spool, which drops a repeat however late it comes. No other change does.
 //  2. The changes of one blob first reach a spool, and its destination, in the order in which they committed.
 //  3. An event leaves a spool only once its destination or a dead-letter queue has it, or an operator has removed the destination.
 //  4. The files of the change feed hold each of its spool's events once, in the spool's order, whoever writes them.

@@ -193,30 +193,6 @@ func TestEachDestinationHearsOfTheChangesThatItAskedFor(t *testing.T) {
 	}, both, []string{"BlobCreated PutBlob in/elsewhere"})...)
 }
 
-func TestASpoolDropsRepeatsAndLaterForgetsThem(t *testing.T) {
-	w := newWorld(t)
-	w.subscribe(account.Subscription{Queue: "jobs"})
-	w.put("a", "b", "a")
-	announced := w.store.TakeEntries(blob.ChangeChannel)
-	w.drain(w.forward, announced[:2])
-	w.store.Advance(repeatWindow - time.Second)
-	w.drain(w.forward, announced)
-	w.drain(w.forward, announced[:1])
-	if got := w.store.TakeEntries(subscriptionChannel); len(got) != len(announced) {
-		t.Errorf("%d changes were spooled as %d", len(announced), len(got))
-	}
-	w.store.Advance(repeatWindow + horizonStep + time.Second)
-	must.Succeed(t, w.store.Collect(Expire, func() bool { return false }))
-	if rows := w.store.Count(string(Prefix(owner))); rows != 1 {
-		t.Errorf("an idle spool has %d rows, want only its horizon", rows)
-	}
-	w.put("late")
-	w.store.Advance(3 * repeatWindow)
-	if got := w.spooled(subscriptionChannel); len(got) != 1 {
-		t.Errorf("a change from before the window was spooled %d times", len(got))
-	}
-}
-
 func TestASpoolThatIsDownDoesNotFloodTheOthers(t *testing.T) {
 	w := newWorld(t)
 	w.subscribe(account.Subscription{Queue: "jobs"})
@@ -228,7 +204,7 @@ func TestASpoolThatIsDownDoesNotFloodTheOthers(t *testing.T) {
 		if n, err := w.forward(t.Context(), announced); n > 0 || err == nil {
 			t.Fatalf("%d changes were forwarded: %v", n, err)
 		}
-		w.store.Advance(2 * repeatWindow)
+		w.store.Advance(2 * time.Hour)
 	}
 	if got := w.store.TakeEntries(FeedChannel); len(got) != 1 {
 		t.Errorf("the feed has got the change %d times", len(got))

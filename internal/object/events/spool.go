@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"strings"
 
-
 	"strake/internal/base"
 	"strake/internal/object/blob"
 	"strake/internal/partition"

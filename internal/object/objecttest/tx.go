@@ -258,7 +258,7 @@ func (t *tx) Present() (time.Time, time.Duration) {
 	return t.store.now, time.Duration(t.store.ClockUncertainty.Load())
 }
 
-func (t *tx) Floor() time.Time { return t.Now() }
+func (t *tx) CloseTimestamp() time.Time { return t.Now() }
 
 func (t *tx) DependOn(moment time.Time) {
 	if t.effect == partition.Reads && !moment.IsZero() {

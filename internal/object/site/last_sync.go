@@ -12,11 +12,11 @@ import (
 )
 
 // The Last Sync Time is defined by the writes' own timestamps: the secondary has every write that is dated before it. Each range
-// first stores it as a floor, below which no write commits any more, whoever owns those keys and whatever the calendar does. Once the
+// first stores it as a closed timestamp, before which no write commits any more, whoever owns those keys and whatever the calendar does. Once the
 // entries that existed by then have been delivered, nothing can make it false.
 //
 // People also compare it with their own clocks, and a range's timestamps may be far ahead of those. So it is never later than the
-// primary's calendar was before the floors were stored, and it waits until the secondary has found that it is not in the future.
+// primary's calendar was before those were stored, and it waits until the secondary has found that it is not in the future.
 //
 // An event that waits in an outbox is not replicated, so a promotion loses it. The Last Sync Time therefore passes a write
 // only once the secondary has the messages, the feed's files or the copies that hold its events, or a webhook has taken them.
@@ -80,8 +80,8 @@ func (k *keeper) readCalendar() base.Ticks {
 	return base.TicksOf(present)
 }
 
-// takeFloors is takeWatermark, but has each range store its time as a floor too. A seed needs none, and asks so often that it would starve slow writes.
-func (k *keeper) takeFloors(ctx context.Context, channel partition.Channel) (Watermark, error) {
+// closeTimestamps is takeWatermark, but each range closes its timestamp too. A seed does not need that, and asks so often that it would starve slow writes.
+func (k *keeper) closeTimestamps(ctx context.Context, channel partition.Channel) (Watermark, error) {
 	return askRanges(ctx, k.Executor, k.name, !k.link.Seeding, channel)
 }
 
@@ -91,7 +91,7 @@ func (k *keeper) followEvents(ctx context.Context) (arrived base.Ticks, err erro
 	if !k.hasEvents() || k.link.Seeding {
 		return present, nil
 	}
-	changes, err := k.takeFloors(ctx, blob.ChangeChannel)
+	changes, err := k.closeTimestamps(ctx, blob.ChangeChannel)
 	if err != nil {
 		return k.synced.spools.passed, err
 	}
@@ -101,7 +101,7 @@ func (k *keeper) followEvents(ctx context.Context) (arrived base.Ticks, err erro
 	}
 	spools, err := takeWatermark(ctx, k.Executor, k.name, events.FeedChannel)
 	if err == nil {
-		k.synced.spools.advance(k.synced.changes.advance(min(present, changes.floor()), changes), spools)
+		k.synced.spools.advance(k.synced.changes.advance(min(present, changes.closed()), changes), spools)
 	}
 	return k.synced.spools.passed, err
 }

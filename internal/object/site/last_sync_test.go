@@ -134,10 +134,10 @@ type datedRange struct {
 	random *rand.Rand
 	lag    time.Duration
 
-	clock, floor base.Ticks
-	running      base.Ticks                         // The date of the write that is yet to commit, if there is one.
-	waiting      map[partition.Channel][]datedWrite // The oldest comes first.
-	hasEvents    bool
+	clock, closed base.Ticks
+	running       base.Ticks                         // The date of the write that is yet to commit, if there is one.
+	waiting       map[partition.Channel][]datedWrite // The oldest comes first.
+	hasEvents     bool
 }
 
 type datedWrite struct{ date, stamp base.Ticks }
@@ -154,7 +154,7 @@ func (d *datedRange) work() {
 		if d.hasEvents && d.random.IntN(2) == 0 {
 			channel = blob.ChangeChannel
 		}
-		if d.running > d.floor {
+		if d.running > d.closed {
 			d.waiting[channel] = append(d.waiting[channel], datedWrite{d.running, d.now()})
 		}
 		d.running = 0
@@ -175,7 +175,7 @@ func (d *datedRange) Execute(ctx context.Context, command *partition.Command, re
 	}
 	now := d.now()
 	if len(request.Body) > 0 {
-		d.floor = now
+		d.closed = now
 	}
 	delivered := now
 	if waiting := d.waiting[partition.Channel(request.Args[len(request.Args)-1])]; len(waiting) > 0 {

@@ -146,12 +146,12 @@ func (k *keeper) sync(ctx context.Context) error {
 	progress, readErr := ReadProgress(ctx, k.Executor, k.name, k.inForce.Term)
 	arrived, eventsErr := k.followEvents(ctx)
 	ended, copyErr := k.copyRenames(ctx)
-	mark, markErr := k.takeFloors(ctx, partition.ReplicaChannel)
+	mark, markErr := k.closeTimestamps(ctx, partition.ReplicaChannel)
 	if markErr = cmp.Or(markErr, copyErr); markErr == nil {
 		markErr = k.dropRenameCopies(ctx, ended, mark)
 	}
 	if markErr == nil && !k.link.Seeding {
-		k.synced.propose(min(arrived, mark.floor()), mark)
+		k.synced.propose(min(arrived, mark.closed()), mark)
 	}
 	proposed, err := k.synced.proposed, k.sendAccount(ctx)
 	if is(err, errEarly) {

@@ -17,7 +17,7 @@ import (
 var watermarkCommand = &partition.Command{Op: 0xa8, Name: "site.watermark", Effect: partition.Deletes, Run: runWatermark}
 
 // runWatermark logs a record, which proves that this server owns the range, and keeps any next owner's stamps above the answer.
-// A request with a body also asks for a floor.
+// A request with a body also asks for a closed timestamp.
 func runWatermark(tx partition.Tx, request partition.Request) ([]byte, error) {
 	r := wire.NewReader(request.Args)
 	account, channels := r.Text(), []partition.Channel(nil)
@@ -27,7 +27,7 @@ func runWatermark(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Lock()
 	tx.RaiseMinVersion(partition.Standing{}.Guard(account))
 	if len(request.Body) > 0 {
-		tx.Floor()
+		tx.CloseTimestamp()
 	}
 	reply := wire.AppendInt(wire.AppendInt(nil, int64(base.TicksOf(tx.Watermark(account, channels...)))), int64(base.TicksOf(tx.Now())))
 	return append(reply, tx.Bounds().End...), r.Err()
@@ -74,8 +74,8 @@ func (w Watermark) whole() rangeMark {
 	return all
 }
 
-// floor is a time that every range had reached.
-func (w Watermark) floor() base.Ticks {
+// closed is a time that every range had reached, and has closed if it was asked to.
+func (w Watermark) closed() base.Ticks {
 	least := base.Ticks(math.MaxInt64)
 	for _, r := range w {
 		least = min(least, r.latest)
@@ -101,9 +101,9 @@ func takeWatermark(ctx context.Context, executor partition.Executor, account str
 	return askRanges(ctx, executor, account, false, channels...)
 }
 
-func askRanges(ctx context.Context, executor partition.Executor, account string, floors bool, channels ...partition.Channel) (w Watermark, err error) {
+func askRanges(ctx context.Context, executor partition.Executor, account string, closes bool, channels ...partition.Channel) (w Watermark, err error) {
 	var body []byte
-	if floors {
+	if closes {
 		body = []byte{1}
 	}
 	args := wire.AppendBytes(nil, account)

@@ -25,8 +25,8 @@ type rangeClock struct {
 	// It changes only under the commit pipeline's lock.
 	readHighWater atomicTicks
 
-	// floor is the time of the last partition.Tx.Floor. Writes with an earlier one are retried too, and it changes under the same lock.
-	floor atomicTicks
+	// closed is the run time of the last partition.Tx.CloseTimestamp. Writes with an earlier one are retried too, and it changes under the same lock.
+	closed atomicTicks
 
 	// stored is a time that the log or the checkpoint record holds, so that no next owner's time will be earlier.
 	stored atomicTicks
@@ -180,9 +180,9 @@ func (c *rangeClock) noteRead(moment ticks) {
 	c.highWater.raise(moment)
 }
 
-// contradictsRead reports whether a write with this timestamp would come before a moment that a read, or a floor, has treated as past.
+// contradictsRead reports whether a write with this timestamp would come before a moment that a read has treated as past, or that has been closed.
 func (c *rangeClock) contradictsRead(at ticks) bool {
-	return at < c.readHighWater.load() || at < c.floor.load()
+	return at < c.readHighWater.load() || at < c.closed.load()
 }
 
 // noteStored records that the next owner will start from this time, or a later one.

@@ -199,35 +199,35 @@ func TestAMergeWaitsForARangeThatIsALittleAhead(t *testing.T) {
 	})
 }
 
-func TestNoWriteIsDatedBelowAFloor(t *testing.T) {
+func TestNoWriteIsDatedBeforeAClosedTimestamp(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		b.calendarOffset.Store(int64(time.Hour))
 		time.Sleep(time.Second)
-		r, floored := b.open(), make(chan struct{})
+		r, proceed := b.open(), make(chan struct{})
 		b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) })) // The log has an extent.
 		running := b.start(r, partition.Writes, hullRow, time.Minute, func(tx partition.Tx) string {
 			putting(hullRow)(tx)
 			tx.Now()
-			<-floored
+			<-proceed
 			return ""
 		})
 		time.Sleep(10 * time.Millisecond)
-		var floor time.Time
+		var closed time.Time
 		b.must(r.write(func(tx partition.Tx) {
 			tx.Lock()
-			floor = tx.Floor()
+			closed = tx.CloseTimestamp()
 			tx.RaiseMinVersion(partition.Guard{Scope: "any"})
 		}))
-		close(floored)
+		close(proceed)
 		if _, err := running(); rpc.CodeOf(err) != rpc.Unavailable {
-			t.Errorf("a write that had taken its time before the floor got %v", err)
+			t.Errorf("a write that had taken its time before the closed timestamp got %v", err)
 		}
 
 		b.calendarOffset.Store(0)
 		time.Sleep(time.Second)
 		b.must(b.takeOver().write(func(tx partition.Tx) {
-			if !tx.Now().After(floor) {
-				t.Errorf("the next owner dates a write %v below the floor", floor.Sub(tx.Now()))
+			if !tx.Now().After(closed) {
+				t.Errorf("the next owner dates a write %v before the closed timestamp", closed.Sub(tx.Now()))
 			}
 		}))
 	})

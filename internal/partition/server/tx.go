@@ -178,9 +178,9 @@ func (t *tx) Present() (time.Time, time.Duration) {
 	return time.Unix(0, cluster.Calendar()).UTC(), cluster.Uncertainty + missed
 }
 
-func (t *tx) Floor() time.Time {
+func (t *tx) CloseTimestamp() time.Time {
 	at := t.now()
-	t.r.commits.atLogEnd(func(uint64) { t.r.clock.floor.raise(at.run) })
+	t.r.commits.atLogEnd(func(uint64) { t.r.clock.closed.raise(at.run) })
 	return at.timestamp().time()
 }
 

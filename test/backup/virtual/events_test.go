@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"path"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,9 @@ import (
 	"strake/internal/backup"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
+	"strake/internal/object/events"
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 	"strake/internal/wire"
@@ -48,6 +51,7 @@ func restoreEvents(t *testing.T, betweenUploads time.Duration, hinder func(*harn
 		must.Get(clients.Blobs.CreateContainer(ctx, "scans", nil))
 		must.Get(clients.Queues.CreateQueue(ctx, "work", nil))
 		must.Get(backups.Accounts.Subscribe(ctx, source.Account, "http://strake", account.Subscription{Name: "all", Container: "scans", Queue: "work"}))
+		must.Get(backups.Accounts.SetChangeFeed(ctx, source.Account, "http://strake", true, 0))
 		starts := [][]byte{[]byte(source.Account + "/events/"), []byte(source.Account + "/queue/")}
 		for i := range ranges {
 			starts = append(starts, must.Get(blob.Locate(ctx, backups.Accounts.Executor, source.Account, "scans", fmt.Sprint(i))))
@@ -73,7 +77,7 @@ func restoreEvents(t *testing.T, betweenUploads time.Duration, hinder func(*harn
 		must.Succeed(t, err)
 
 		target := source.StartAnother(harness.Options{Racks: 3})
-		must.Succeed(t, target.Backups(nil).Restore(ctx, a, backup.Selection{}))
+		must.Succeed(t, target.Backups(func(e partition.Executor) partition.Executor { return slowSpools{e} }).Restore(ctx, a, backup.Selection{}))
 		time.Sleep(time.Minute) // The time is virtual, and no event may come later.
 		blobs, announced := map[string]bool{}, map[string]bool{}
 		for _, b := range must.Get(target.Clients().Blobs.NewListBlobsFlatPager("scans", nil).NextPage(ctx)).Segment.BlobItems {
@@ -91,7 +95,60 @@ func restoreEvents(t *testing.T, betweenUploads time.Duration, hinder func(*harn
 		if len(blobs) == 0 || !maps.Equal(blobs, announced) {
 			t.Errorf("%d blobs were restored, and %d have events", len(blobs), len(announced))
 		}
+		feed := readFeed(t, target)
+		for name := range blobs {
+			if n := len(regexp.MustCompile("/blobs/"+name+`\D`).FindAll(feed, -1)); n != 1 {
+				t.Fatalf("the change feed has %s %d times", name, n)
+			}
+		}
 	})
+}
+
+func TestTheLeaderHasAnIdleSpoolForgetWhatItHasSeen(t *testing.T) {
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		ctx, accounts := t.Context(), must.Get(c.Admin.Accounts(t.Context()))
+		listSeen := events.Commands()[slices.IndexFunc(events.Commands(), func(c *partition.Command) bool { return c.Name == "events.list-seen" })]
+		remembers := func() bool {
+			spools := keys.Prefixed(events.Prefix(c.Account))
+			reply := must.Get(accounts.Executor.Execute(ctx, listSeen, partition.Request{Key: spools.Start, Args: spools.End}))
+			return bytes.Contains(reply, []byte(blob.FeedContainer))
+		}
+		must.Get(c.Clients().Blobs.CreateContainer(ctx, "scans", nil))
+		must.Get(accounts.SetChangeFeed(ctx, c.Account, "http://strake", true, 0))
+		must.Get(c.Clients().Blobs.UploadBuffer(ctx, "scans", "early", nil, nil))
+		time.Sleep(time.Second)
+		for began := time.Now(); remembers(); time.Sleep(10 * time.Second) {
+			if time.Since(began) > 15*time.Minute {
+				t.Fatal("the spool still has the change's row")
+			}
+		}
+		must.Get(c.Clients().Blobs.UploadBuffer(ctx, "scans", "late", nil, nil))
+		time.Sleep(10 * time.Second)
+		if feed := readFeed(t, c); bytes.Count(feed, []byte("/blobs/early")) != 1 || bytes.Count(feed, []byte("/blobs/late")) != 1 {
+			t.Errorf("the change feed has %q", feed)
+		}
+	})
+}
+
+// readFeed returns all of the change feed's files, one after the other.
+func readFeed(t *testing.T, c *harness.Cluster) (all []byte) {
+	blobs := c.Clients().Blobs
+	for _, b := range must.Get(blobs.NewListBlobsFlatPager(blob.FeedContainer, nil).NextPage(t.Context())).Segment.BlobItems {
+		file := make([]byte, *b.Properties.ContentLength)
+		must.Get(blobs.DownloadBuffer(t.Context(), blob.FeedContainer, *b.Name, file, nil))
+		all = append(all, file...)
+	}
+	return all
+}
+
+// slowSpools has a restore load the blobs, with the changes that wait in their outboxes, well before the spools.
+type slowSpools struct{ partition.Executor }
+
+func (e slowSpools) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if command.Name == "ingest.write" && bytes.Contains(request.Key, []byte("/events/")) {
+		time.Sleep(2 * time.Second)
+	}
+	return e.Executor.Execute(ctx, command, request)
 }
 
 // oneRangeLate gives a backup a wrong ID for the last range, until the others have had their snapshots for a while.
