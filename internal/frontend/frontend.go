@@ -178,7 +178,9 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 		return err
 	}
 	accounts.Executor = f.router // A secondary takes what its primary has acknowledged, whatever the quota.
-	service.Handle = f.mindingSites(f.confirmingCredentials(handle, service.Codes), service.Codes, accounts)
+	confirming := f.confirmingCredentials(handle, service.Codes)
+	explaining := func(w *rest.Response, r *rest.Request) error { return f.auth.ExplainToAnonymous(r, confirming(w, r)) }
+	service.Handle = f.mindingSites(explaining, service.Codes, accounts)
 	return service
 }
 

@@ -69,7 +69,10 @@ func TestWithdrawnAccessAdmitsNobodyAfterALoss(t *testing.T) {
 					s.expect(http.StatusServiceUnavailable, "PUT "+queueURL+"more?"+s.accountSignature(1), "")
 
 					must.Succeed(s, s.registry.Reopen(s.Context(), "acme", choice))
-					s.expect(want, request, "")
+					if want != http.StatusOK {
+						want = refusalOf(request)
+					}
+					s.expect(want, request, "", versioned...)
 					s.acme = must.Get(s.registry.List(s.Context()))[0]
 					s.expect(http.StatusOK, "GET "+tc.grant(s), "")
 				})

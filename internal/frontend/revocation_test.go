@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -248,6 +249,16 @@ type probe struct {
 	headers    []string
 }
 
+// versioned has an anonymous request refused with 401, and not with a 404 that could mean that it was admitted.
+var versioned = []string{"x-ms-version", "2020-12-06"}
+
+func refusalOf(url string) int {
+	if strings.Contains(url, "sig=") {
+		return http.StatusForbidden
+	}
+	return http.StatusUnauthorized
+}
+
 // expectRevoked runs each probe at a site of its own: before revoke, and as the first request after it.
 func expectRevoked(t *testing.T, grant func(*site) (query string), revoke func(*site), probes ...probe) {
 	t.Helper()
@@ -259,7 +270,7 @@ func expectRevoked(t *testing.T, grant func(*site) (query string), revoke func(*
 			revoke(s)
 			synctest.Wait() // A front-end stores notes in the background.
 			s.store.TakeWork()
-			s.expect(http.StatusForbidden, p.line+query, p.body, p.headers...)
+			s.expect(refusalOf(query), p.line+query, p.body, slices.Concat(p.headers, versioned)...)
 			if writes := s.store.TakeWork().Writes; writes != 0 {
 				s.Errorf("%s wrote %d rows", p.line, writes)
 			}

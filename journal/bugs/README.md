@@ -549,6 +549,8 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | fixed |
 | [alias-blocks-import](alias-blocks-import.md) | An import never copied the blob `/a` beside the Data Lake path `a`. | fixed |
 | [full-disk-stops-leaderless-writes](full-disk-stops-leaderless-writes.md) | While no coordinator leads, one account can fill a disk and stop the others' writes. | **open** |
+| [correct-signature-refused](correct-signature-refused.md) | Three correct forms of a shared key's signature got 403. | fixed |
+| [no-challenge](no-challenge.md) | A request without credentials got 403, where Azure asks for a token. | fixed |
 | [unneeded-part-spoils-token](unneeded-part-spoils-token.md) | A part that Strake does not need spoiled a token or an issuer's key. | fixed |
 | [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md) | A replaced key could return while a front-end that had the later one was down. | fixed |
 | [lost-bytes-refuse-upload](lost-bytes-refuse-upload.md) | An upload in blocks could not replace a restored blob that had lost bytes. | fixed |

@@ -75,7 +75,11 @@ func testUnsignedRequestsAreRefused(f *fixture) {
 	} {
 		for _, method := range []string{"GET", "PUT", "POST", "DELETE"} {
 			for _, authorization := range []string{"", "Bearer token", "SharedKey " + f.cluster.Account + ":AAAA", "nonsense"} {
-				if got := f.send(method, url, "", "Authorization", authorization); got.StatusCode != http.StatusForbidden {
+				want := http.StatusForbidden
+				if authorization == "" {
+					want = http.StatusUnauthorized
+				}
+				if got := f.send(method, url, "", "Authorization", authorization, "x-ms-version", "2020-12-06"); got.StatusCode != want {
 					f.Errorf("%s %s with %q: %s", method, url, authorization, got.Status)
 				}
 			}

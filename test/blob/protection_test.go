@@ -76,8 +76,8 @@ func testVersionsNeedPermissionsOfTheirOwn(f *fixture) {
 		method, path string
 		want         int
 	}{
-		{"GET", version, http.StatusForbidden},
-		{"GET", "?restype=container&comp=list&include=versions", http.StatusForbidden},
+		{"GET", version, http.StatusNotFound},
+		{"GET", "?restype=container&comp=list&include=versions", http.StatusNotFound},
 		{"GET", version + signed("r"), http.StatusOK},
 		{"PUT", version + "comp=metadata&" + signed("w"), http.StatusBadRequest},
 		{"DELETE", version + signed("d"), http.StatusForbidden},

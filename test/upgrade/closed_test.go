@@ -79,11 +79,11 @@ func TestOnlyALossAfterAnUpgradeHasBegunClosesTheAccounts(t *testing.T) {
 	upgrade(append(c.IDs(admin.Coordinator), "dn1")...)
 	await("dn1", http.StatusOK)
 	recoverWith(current, "--renew-access")
-	await("an1", http.StatusForbidden)
+	await("an1", http.StatusNotFound)
 	c.ExpectKeys(map[string]bool{c.Key: false, c.SecondKey: false})
 
 	c.Await("the upgrade to be finalized", func() error { return run(current, "upgrade finalize") })
-	await("an1", http.StatusForbidden)
+	await("an1", http.StatusNotFound)
 	c.Await("the file of 0.8.0 to be deleted", func() error {
 		if _, err := os.Stat(filepath.Join(c.Dir, "an1", "access.json")); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("it is there: %v", err)

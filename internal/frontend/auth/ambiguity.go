@@ -48,6 +48,9 @@ func checkParameters(sorted []rest.Field) error {
 		if strings.ContainsAny(p.Name, ":\n") || strings.Contains(more, ":") {
 			return failed("The signature could be read in another way: a query parameter looks like two.")
 		}
+		if p.Name == "" { // It would be signed as one is that has no equals sign.
+			return failed("The signature could be read in another way: a query parameter has no name.")
+		}
 		// Every include counts, and no timeout does.
 		if i > 0 && p.Name == sorted[i-1].Name && p.Name != "include" && p.Name != "timeout" {
 			return failed("The signature could be read in another way: a query parameter is repeated.")

@@ -117,7 +117,7 @@ func TestASharedKeysSignatureFitsOneRequest(t *testing.T) {
 				for _, source := range m.sources {
 					r.Headers = append(r.Headers, rest.Field{Name: "x-ms-copy-source", Value: source})
 				}
-				return r, sign(development.Keys[0], new(canonicalText).build(r, r.Account, form{}))
+				return r, sign(development.Keys[0], new(canonicalText).build(r, r.Account, 0))
 			}
 			_, signature := build(tc.signed)
 			r, own := build(tc.sent)
@@ -136,7 +136,7 @@ func TestALineFeedInASignedValueSignsAnHonestRequestToo(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		signedAs := func(query string) *rest.Request {
 			r := request(t, rest.Blob, "/devstoreaccount1/box/b?"+query, rest.Field{Name: "x-ms-date", Value: string(rest.AppendTime(nil, time.Now()))})
-			signature := sign(development.Keys[0], new(canonicalText).build(r, r.Account, form{}))
+			signature := sign(development.Keys[0], new(canonicalText).build(r, r.Account, 0))
 			r.Headers = append(r.Headers, rest.Field{Name: "Authorization", Value: "SharedKey devstoreaccount1:" + signature})
 			return r
 		}

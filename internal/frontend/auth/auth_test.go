@@ -125,7 +125,7 @@ func sign(key, text []byte) string {
 
 func signed(t *testing.T, name string, key []byte, date time.Time) *rest.Request {
 	r := request(t, rest.Blob, "/"+name+"/box/b?comp=x", rest.Field{Name: "x-ms-date", Value: string(rest.AppendTime(nil, date))})
-	signature := sign(key, new(canonicalText).build(r, name, form{}))
+	signature := sign(key, new(canonicalText).build(r, name, 0))
 	r.Headers = append(r.Headers, rest.Field{Name: "Authorization", Value: "SharedKey " + name + ":" + signature})
 	return r
 }
@@ -211,10 +211,10 @@ func TestStringsToSign(t *testing.T) {
 		form    form
 		want    string
 	}{
-		"blob":       {rest.Blob, form{}, "GET\n\n\n\n\nT\n\n\n\n\n\n\nx-ms-date:D\nx-ms-meta-i_:2\nx-ms-meta-i0:1\n" + resource + "\ncomp:acl\nz:1,a b"},
-		"old client": {rest.Queue, form{lite: true, byteOrder: true}, "GET\n\nT\n\nx-ms-date:D\nx-ms-meta-i0:1\nx-ms-meta-i_:2\n" + resource + "?comp=acl"},
-		"table":      {rest.Table, form{}, "GET\n\nT\nD\n" + resource + "?comp=acl"},
-		"table lite": {rest.Table, form{lite: true}, "D\n" + resource + "?comp=acl"},
+		"blob":       {rest.Blob, 0, "GET\n\n\n\n\nT\n\n\n\n\n\n\nx-ms-date:D\nx-ms-meta-i_:2\nx-ms-meta-i0:1\n" + resource + "\ncomp:acl\nz:1,a b"},
+		"old client": {rest.Queue, lite | byteOrder, "GET\n\nT\n\nx-ms-date:D\nx-ms-meta-i0:1\nx-ms-meta-i_:2\n" + resource + "?comp=acl"},
+		"table":      {rest.Table, 0, "GET\n\nT\nD\n" + resource + "?comp=acl"},
+		"table lite": {rest.Table, lite, "D\n" + resource + "?comp=acl"},
 	} {
 		r := request(t, tc.service, "/acct/a%20b?Z=a%20b&comp=acl&z=1", headers...)
 		if got := string(new(canonicalText).build(r, "acct", tc.form)); got != tc.want {

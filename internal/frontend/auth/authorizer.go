@@ -222,8 +222,6 @@ func (a *Authorizer) byHeader(r *rest.Request, authorization string) (Grant, err
 	return a.bySharedKey(r, authorization)
 }
 
-var errAnonymous = failed("The request has no Authorization header and no signature, and what it asks for is not public.")
-
 func (a *Authorizer) anonymously(r *rest.Request) (Grant, error) {
 	container, _, _ := strings.Cut(r.Path, "/")
 	if r.Service != rest.Blob || container == "" || len(container) > rest.MaxNameBytes {

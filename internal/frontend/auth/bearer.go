@@ -61,19 +61,27 @@ func (a *Authorizer) identify(r *rest.Request, token string) (*principal, error)
 	}
 }
 
-// challenge refuses a token, and says where to get another: from an issuer that has a grant in the account, if any has.
+// challenge refuses a token.
 func (v *view) challenge(account string, reason error) error {
-	issuers := v.trust.verifier.Issuers()
-	if len(issuers) == 0 {
+	if len(v.trust.verifier.Issuers()) == 0 {
 		return errNoIssuers
 	}
-	ring := cmp.Or(v.accounts[account], new(keyring))
-	issuer := issuers[max(0, slices.IndexFunc(issuers, func(i oidc.Issuer) bool { return ring.assignments[i.Name] != nil }))]
 	detail := "The token is refused, since " + reason.Error() + "."
 	return &rest.Error{
 		Code: "InvalidAuthenticationInfo", Status: http.StatusUnauthorized, Detail: detail,
 		Message: "Server failed to authenticate the request. Please refer to the information in the www-authenticate header.",
 		Fields:  []rest.Field{{Name: "AuthenticationErrorDetail", Value: detail}},
-		Headers: []rest.Field{{Name: "WWW-Authenticate", Value: "Bearer authorization_uri=" + cmp.Or(issuer.AuthorizeURL, issuer.URL) + " resource_id=" + issuer.Audience}},
+		Headers: v.whereToSignIn(account),
 	}
+}
+
+// whereToSignIn names an issuer that has a grant in the account, if any has.
+func (v *view) whereToSignIn(account string) []rest.Field {
+	value := "Bearer resource_id=" + oidc.DefaultAudience
+	if v.trust != nil && len(v.trust.verifier.Issuers()) > 0 {
+		issuers, ring := v.trust.verifier.Issuers(), cmp.Or(v.accounts[account], new(keyring))
+		issuer := issuers[max(0, slices.IndexFunc(issuers, func(i oidc.Issuer) bool { return ring.assignments[i.Name] != nil }))]
+		value = "Bearer authorization_uri=" + cmp.Or(issuer.AuthorizeURL, issuer.URL) + " resource_id=" + issuer.Audience
+	}
+	return []rest.Field{{Name: "WWW-Authenticate", Value: value}}
 }

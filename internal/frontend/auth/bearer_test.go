@@ -79,7 +79,7 @@ func BenchmarkCredentials(b *testing.B) {
 	byToken := signIn(b, registry)
 	byKey := *byToken
 	byKey.Headers = []rest.Field{{Name: "x-ms-date", Value: string(rest.AppendTime(nil, time.Now()))}, {Name: "x-ms-version", Value: rest.LatestVersion}}
-	signature := sign(development.Keys[0], new(canonicalText).build(&byKey, development.Name, form{}))
+	signature := sign(development.Keys[0], new(canonicalText).build(&byKey, development.Name, 0))
 	byKey.Headers = append(byKey.Headers, rest.Field{Name: "Authorization", Value: "SharedKey " + development.Name + ":" + signature})
 	for name, r := range map[string]*rest.Request{"key": &byKey, "token": byToken} {
 		b.Run(name, func(b *testing.B) {

@@ -18,13 +18,13 @@ const maxClockSkew = 15 * time.Minute
 func (a *Authorizer) bySharedKey(r *rest.Request, authorization string) (Grant, error) {
 	scheme, credentials, _ := strings.Cut(authorization, " ")
 	name, signature, complete := strings.Cut(credentials, ":")
-	switch lite := scheme == "SharedKeyLite"; {
-	case !complete || !lite && scheme != "SharedKey":
+	switch {
+	case !complete || scheme != "SharedKey" && scheme != "SharedKeyLite":
 		return Grant{}, failed("The Authorization header is not of the form 'SharedKey account:signature'.")
 	case name != r.Account:
 		return Grant{}, failed("The Authorization header names another account than the URL does.")
 	default:
-		k, err := a.checkSharedKey(r, lite, signature)
+		k, err := a.checkSharedKey(r, formOf(scheme), signature)
 		if err != nil {
 			return Grant{}, err
 		}
@@ -43,24 +43,32 @@ func (a *Authorizer) bySharedKey(r *rest.Request, authorization string) (Grant, 
 	}
 }
 
-func (a *Authorizer) checkSharedKey(r *rest.Request, lite bool, signature string) (*key, error) {
+func (a *Authorizer) checkSharedKey(r *rest.Request, base form, signature string) (*key, error) {
 	text := texts.Get().(*canonicalText)
 	defer texts.Put(text)
 	used, err := a.directory.verify(r, rest.ByKey, func(k *key) bool {
-		return k.signed(text.build(r, r.Account, form{lite: lite}), signature) ||
-			r.Service != rest.Table && k.signed(text.build(r, r.Account, form{lite: lite, byteOrder: true}), signature)
+		if k.signed(text.build(r, r.Account, base), signature) {
+			return true
+		}
+		open := choicesIn(r, base)
+		for chosen := open; chosen != 0; chosen = (chosen - 1) & open { // Each combination of them.
+			if k.signed(text.build(r, r.Account, base|chosen), signature) {
+				return true
+			}
+		}
+		return false
 	})
 	if err != nil || used != nil {
 		return used, cmp.Or(err, text.ambiguity)
 	}
 	return nil, failed("The signature is not that of any of the account's keys. The string to sign was '" +
-		string(text.build(r, r.Account, form{lite: lite})) + "'.")
+		string(text.build(r, r.Account, base)) + "'.")
 }
 
 // Authorization returns the header with which a client signs a request that it is about to send.
 func Authorization(r *rest.Request, account string, secret []byte) string {
 	s := keyState{mac: hmac.New(sha256.New, secret)}
-	return "SharedKey " + account + ":" + string(s.sign(new(canonicalText).build(r, account, form{})))
+	return "SharedKey " + account + ":" + string(s.sign(new(canonicalText).build(r, account, 0)))
 }
 
 func requestDate(r *rest.Request) string {
@@ -82,9 +90,44 @@ func checkDate(text string, now time.Time) error {
 }
 
 // form picks one of the ways in which a request may have been signed.
-type form struct {
-	lite      bool
-	byteOrder bool // Older clients sort headers as bytes, and not as Azure does.
+type form uint8
+
+const (
+	lite          form = 1 << iota // The scheme says so. The others are a client's choices.
+	byteOrder                      // Older clients sort headers as bytes, and not as Azure does.
+	asPrimary                      // The path lacks the account's suffix -secondary, as Azure prescribes.
+	bareAsValue                    // A parameter with no equals sign is a value with no name, as in the older .NET SDKs.
+	noEmptyHeader                  // An empty x-ms- header is left out, as Azure prescribes before emptyHeadersSince.
+)
+
+const (
+	serviceHeaderPrefix = "x-ms-"
+	emptyHeadersSince   = "2016-05-31"
+)
+
+func formOf(scheme string) form {
+	if scheme == "SharedKeyLite" {
+		return lite
+	}
+	return 0
+}
+
+// choicesIn returns those that can change a request's string to sign.
+func choicesIn(r *rest.Request, base form) (open form) {
+	if r.Secondary && !r.AccountInHost() {
+		open |= asPrimary
+	}
+	if r.Service == rest.Table {
+		return open
+	}
+	if r.BareParam != "" && base&lite == 0 {
+		open |= bareAsValue
+	}
+	isEmpty := func(h rest.Field) bool { return h.Value == "" && rest.HasPrefixFold(h.Name, serviceHeaderPrefix) }
+	if r.Version < emptyHeadersSince && slices.ContainsFunc(r.Headers, isEmpty) {
+		open |= noEmptyHeader
+	}
+	return open | byteOrder
 }
 
 // canonicalText is the memory in which the string to sign is built.
@@ -101,11 +144,11 @@ var texts = sync.Pool{New: func() any { return new(canonicalText) }}
 func (t *canonicalText) build(r *rest.Request, account string, f form) []byte {
 	t.b, t.ambiguity = t.b[:0], nil
 	switch {
-	case r.Service == rest.Table && f.lite:
+	case r.Service == rest.Table && f&lite != 0:
 		t.lines(requestDate(r))
 	case r.Service == rest.Table:
 		t.lines(r.Method, r.Header("Content-MD5"), r.Header("Content-Type"), requestDate(r))
-	case f.lite:
+	case f&lite != 0:
 		t.lines(r.Method, r.Header("Content-MD5"), r.Header("Content-Type"), standardDate(r))
 		t.serviceHeaders(r, f)
 	default:
@@ -114,9 +157,13 @@ func (t *canonicalText) build(r *rest.Request, account string, f form) []byte {
 			r.Header("If-Match"), r.Header("If-None-Match"), r.Header("If-Unmodified-Since"), r.Header("Range"))
 		t.serviceHeaders(r, f)
 	}
-	t.b = append(append(append(t.b, '/'), account...), r.RawPath...)
-	if r.Service != rest.Table && !f.lite {
-		t.parameters(r)
+	path := r.RawPath
+	if f&asPrimary != 0 {
+		path = r.PrimaryPath()
+	}
+	t.b = append(append(append(t.b, '/'), account...), path...)
+	if r.Service != rest.Table && f&lite == 0 {
+		t.parameters(r, f)
 	} else if comp, found := r.LookupQuery("comp"); found {
 		t.b = append(append(t.b, "?comp="...), comp...)
 	}
@@ -148,7 +195,7 @@ func signedLength(r *rest.Request) string {
 
 // serviceHeaders adds a line for each x-ms- header.
 func (t *canonicalText) serviceHeaders(r *rest.Request, f form) {
-	const prefix = "x-ms-"
+	const prefix = serviceHeaderPrefix
 	t.fields = t.fields[:0]
 	for _, h := range r.Headers {
 		if rest.HasPrefixFold(h.Name, prefix) {
@@ -156,11 +203,14 @@ func (t *canonicalText) serviceHeaders(r *rest.Request, f form) {
 		}
 	}
 	order := compareAsAzure
-	if f.byteOrder {
+	if f&byteOrder != 0 {
 		order = compareAsBytes
 	}
 	slices.SortStableFunc(t.fields, order)
-	t.ambiguity = checkHeaders(t.fields)
+	t.ambiguity = checkHeaders(t.fields) // With the empty ones, or one could be put ahead of its namesake.
+	if f&noEmptyHeader != 0 {
+		t.fields = slices.DeleteFunc(t.fields, func(h rest.Field) bool { return h.Value == "" })
+	}
 	for i, h := range t.fields {
 		if i > 0 && strings.EqualFold(h.Name, t.fields[i-1].Name) {
 			t.b[len(t.b)-1] = ','
@@ -172,12 +222,17 @@ func (t *canonicalText) serviceHeaders(r *rest.Request, f form) {
 }
 
 // parameters adds the query, sorted by name and then by value.
-func (t *canonicalText) parameters(r *rest.Request) {
+func (t *canonicalText) parameters(r *rest.Request, f form) {
 	t.fields = append(t.fields[:0], r.Params...)
 	slices.SortFunc(t.fields, func(a, b rest.Field) int {
 		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Value, b.Value))
 	})
 	t.ambiguity = cmp.Or(t.ambiguity, checkParameters(t.fields))
+	if f&bareAsValue != 0 {
+		if i := slices.Index(t.fields, rest.Field{Name: strings.ToLower(r.BareParam)}); i >= 0 {
+			t.fields = slices.Insert(slices.Delete(t.fields, i, i+1), 0, rest.Field{Value: r.BareParam})
+		}
+	}
 	for i, p := range t.fields {
 		if i > 0 && p.Name == t.fields[i-1].Name {
 			t.b = append(t.b, ',')

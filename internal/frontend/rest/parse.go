@@ -81,13 +81,16 @@ func (r *Request) parseQuery(query string) error {
 		if pair == "" {
 			continue
 		}
-		rawName, rawValue, _ := strings.Cut(pair, "=")
+		rawName, rawValue, hasValue := strings.Cut(pair, "=")
 		name, nameErr := url.QueryUnescape(rawName)
 		value, valueErr := url.QueryUnescape(rawValue)
 		if nameErr != nil || valueErr != nil || len(r.Params) == maxParams {
 			return Fail("InvalidUri", "The query is malformed or has too many parameters.")
 		}
 		r.Params = append(r.Params, Field{strings.ToLower(name), value})
+		if !hasValue {
+			r.BareParam = name
+		}
 	}
 	return nil
 }

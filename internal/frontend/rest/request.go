@@ -54,6 +54,8 @@ type Request struct {
 	Headers []Field // In the order and the case that they were sent in.
 	Params  []Field // Unescaped, with names in lower case.
 
+	BareParam string // The last of those that had no equals sign, in the case that it was sent in. Some clients sign it as a value.
+
 	ContentLength int64 // -1 if the body is chunked.
 	Peer          netip.Addr
 	TLS           bool
@@ -194,6 +196,14 @@ func (r *Request) AppendEndpoint(b []byte) []byte {
 		return b
 	}
 	return append(append(b, '/'), r.Account...)
+}
+
+// PrimaryPath is RawPath without the suffix by which it names the account's secondary, if it does.
+func (r *Request) PrimaryPath() string {
+	if !r.Secondary || r.accountInHost {
+		return r.RawPath
+	}
+	return strings.Replace(r.RawPath, "/"+r.Account+secondarySuffix, "/"+r.Account, 1)
 }
 
 // AccountInHost reports whether the host names the account. Otherwise the path starts with it.
