@@ -71,7 +71,7 @@ func TestLinkedSitesAreUpgradedOneAfterTheOther(t *testing.T) {
 	})
 }
 
-// Whatever a secondary that is raised first does not take from a primary of format 7, that must keep until its own turn.
+// A secondary that is raised first takes nothing from a primary of format 7, which must keep it all until its own turn.
 func TestASecondaryIsRaisedBeforeItsPrimary(t *testing.T) {
 	eachPast(t, []past{atFormat7, unfinalizedAt7}, func(t *testing.T, p past, old string) {
 		east, west := p.up(t), p.up(t)
@@ -81,10 +81,8 @@ func TestASecondaryIsRaisedBeforeItsPrimary(t *testing.T) {
 		client := newCaller(t, east, east.Account, east.Key)
 		client.do("PUT blob/box?restype=container", "")
 		client.do("PUT blob/box/blob", "kept", blockBlob)
-		secondary := west.Connect(strings.ReplaceAll(west.ConnectionString, "/"+west.Account, "/"+west.Account+"-secondary"), cluster.NoRetries)
-		east.AwaitStatus("the blob to be taken or refused", func(s *admin.Status) bool {
-			_, err := secondary.Blobs.DownloadBuffer(t.Context(), "box", "blob", make([]byte, 4), nil)
-			return err == nil || len(s.Sites) == 1 && strings.Contains(s.Sites[0].Error, "upgrade")
+		east.AwaitStatus("the link to wait for this site's upgrade", func(s *admin.Status) bool {
+			return len(s.Sites) == 1 && strings.Contains(s.Sites[0].Error, "Upgrade it too")
 		})
 		east.KillAll()
 		east.Launch()

@@ -195,7 +195,9 @@ func TestANodeThatWasLeftRunningLosesNoWrite(t *testing.T) {
 func TestARenameThatWasInterruptedIsFinishedAfterTheUpgrade(t *testing.T) {
 	eachPast(t, []past{atFormat6, unfinalizedAt6, atFormat7, atFormat8}, func(t *testing.T, p past, _ string) {
 		c := p.up(t)
-		client := &contents{caller: newCaller(t, c, c.Account, c.Key)}
+		frontends := c.With(admin.Frontend)
+		renamer := newCallerVia(t, c, frontends[0], c.Account, c.Key)
+		client := &contents{caller: newCallerVia(t, c, frontends[1], c.Account, c.Key)}
 		client.writeManyBlobs("0/")
 		client.do("PUT blob/many/0?resource=directory", "")
 		count := func(directory int) int {
@@ -208,14 +210,14 @@ func TestARenameThatWasInterruptedIsFinishedAfterTheUpgrade(t *testing.T) {
 		// The front-end is stopped between its renames' steps until one is caught halfway.
 		var renaming sync.WaitGroup
 		renaming.Go(func() {
-			for from := 0; ; from++ {
-				if a, err := client.sendOnce(rename(from)); err != nil || a.status != http.StatusCreated {
+			for from := 0; ; {
+				if a, err := renamer.sendOnce(rename(from)); err != nil {
 					return
+				} else if a.status == http.StatusCreated {
+					from++
 				}
 			}
 		})
-		frontends := c.With(admin.Frontend)
-		client = &contents{caller: newCallerVia(t, c, frontends[1], c.Account, c.Key)}
 		from := 0
 		c.Await("a rename to be half done", func() error {
 			c.Pause(frontends[0].ID)

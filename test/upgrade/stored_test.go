@@ -98,7 +98,8 @@ func (e *estate) wantUnchanged() {
 }
 
 // movedWithCalendar reports whether two facts give the same end of a message's life. That is a run time,
-// so it is shown later by any time that went uncounted while every node was down.
+// so it is shown later by any time that went uncounted while every node was down. Both facts are in whole seconds, and the
+// earlier cluster's calendar may have been trimmed by a part of one.
 func (e *estate) movedWithCalendar(was, is string) bool {
 	const element = "<ExpirationTime>"
 	oldSubject, oldText, _ := strings.Cut(was, element)
@@ -110,7 +111,7 @@ func (e *estate) movedWithCalendar(was, is string) bool {
 	}
 	ctx := e.t.Context()
 	offset := must.Get(account.Load(ctx, e.plain.cluster.Admin.Executor(ctx), account.Snapshot{})).Offset()
-	return (after.Sub(before) - offset).Abs() < time.Second
+	return (after.Sub(before) - offset).Abs() < 2*time.Second
 }
 
 // use carries on with what the release left unfinished, such as leases, uncommitted blocks and received messages.
