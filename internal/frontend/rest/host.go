@@ -35,7 +35,7 @@ func serviceNamed(label string) Kind {
 
 // speaksDataLake tells the Blob service's two APIs apart. The form of a request decides, since a
 // path-style address has one host for both. The host decides the forms that both have.
-// Accept decides nothing: it says what a client can read, and SDKs change it between releases.
+// That a client accepts JSON decides nothing, since some Blob SDKs do too.
 func (r *Request) speaksDataLake() bool {
 	dataLake := r.Method == http.MethodPatch
 	for _, p := range r.Params {
@@ -48,12 +48,26 @@ func (r *Request) speaksDataLake() bool {
 			dataLake = dataLake || r.Method == http.MethodDelete
 		}
 	}
+	_, label := cutHost(r.Header("Host"))
 	switch r.Method {
 	case http.MethodPut:
 		return dataLake || r.Header("x-ms-rename-source") != ""
 	case http.MethodPost:
 		return dataLake || r.Header("x-ms-lease-action") != ""
+	case http.MethodDelete:
+		dataLake = dataLake || label != string(Blob) && r.isFromDataLakeSDK()
 	}
-	_, label := cutHost(r.Header("Host"))
 	return dataLake || label == dataLakeLabel
+}
+
+// isFromDataLakeSDK is for the delete of a file, which most of those SDKs send in just the form of Delete Blob. Their older releases take
+// only this API's 200 for success. A Blob client that has borrowed such an SDK's pipeline still asks for XML, which this API never sends.
+func (r *Request) isFromDataLakeSDK() bool {
+	for product := range strings.FieldsSeq(r.Header("User-Agent")) {
+		name, _, _ := strings.Cut(product, "/")
+		if strings.HasPrefix(name, "azsdk-") && (strings.HasSuffix(name, "datalake") || strings.HasSuffix(name, ".DataLake") || strings.HasSuffix(name, "-dfs")) {
+			return r.Header("Accept") != "application/xml"
+		}
+	}
+	return false
 }

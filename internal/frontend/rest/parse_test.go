@@ -43,7 +43,30 @@ func TestAHostMayNameTheAccount(t *testing.T) {
 	}
 }
 
-func TestADeleteIsTheDataLakesOnlyByItsHostOrItsParameters(t *testing.T) {
+func TestADeleteThatNamesADataLakeSDKIsThatAPIs(t *testing.T) {
+	const pathStyle, json, java = "127.0.0.1:10000", "application/json", "azsdk-java-azure-storage-file-datalake/12.28.0 (17.0.15; Linux)"
+	for _, tc := range []struct {
+		host, agent, accept string
+		want                bool
+	}{
+		{pathStyle, "azsdk-python-storage-dfs/12.12.0 Python/3.11.7", json, true},
+		{pathStyle, "loader/2 azsdk-python-storage-dfs/12.27.0 Python/3.11.7", "*/*", true},
+		{pathStyle, "azsdk-js-storagedatalake/12.12.0 (NODE-VERSION v20.20.2; Linux)", json, true},
+		{pathStyle, "azsdk-net-Storage.Files.DataLake/12.20.0 (.NET 8.0.1; Linux)", json, true},
+		{pathStyle, java, json, true},
+		{pathStyle, java, "application/xml", false},
+		{"acme.blob.example.com", java, json, false},
+		{pathStyle, "azsdk-js-storageblob/12.35.0 core-rest-pipeline/1.26.0", json, false},
+		{pathStyle, "our-datalake/1 azsdk-js-storageblob/12.35.0", json, false},
+	} {
+		r, err := NewRequest(t.Context(), Blob, "DELETE", "/first/second/third", Field{"Host", tc.host}, Field{"User-Agent", tc.agent}, Field{"Accept", tc.accept})
+		if err != nil || r.DataLake != tc.want {
+			t.Errorf("%+v: got %t, %v", tc, r.DataLake, err)
+		}
+	}
+}
+
+func TestADeleteIsTheDataLakesByItsHostOrItsParameters(t *testing.T) {
 	for _, tc := range []struct {
 		host, query string
 		want        bool
