@@ -28,3 +28,12 @@ Release 0.8.0 cannot read the longer row, so the answer stays 404 until format 9
 ## Cost
 
 A write that makes a new blob looks for that row once more.
+
+## Attempts to break it
+
+An independent reading followed every place that judges a lease without passing through `replaceable`, and tests showed two faults.
+
+- The Data Lake API checks a create's conditions before it marks the parents, and assumed that a missing blob has no lease. So the lease's own holder got 412. That check now asks the owner about a lease that the request names. See `TestTheHolderOfALeaseOnUncommittedBlocksMayCreateTheFile`.
+- Copy Blob needs an infinite lease on its destination, but took a finite one on uncommitted blocks. See `TestACopyNeedsAnInfiniteLeaseOnUncommittedBlocksToo`.
+
+A directory's rename does not look for such a lease at each new name before it begins. It gets 500, and is finished later, as for a lease that is taken meanwhile.

@@ -77,7 +77,7 @@ func (n *creating) attempt() error {
 
 // add makes the directories above a path that has no blob, and then the path.
 func (n *creating) add(existing found, parents []blob.Ref) error {
-	if err := n.options.Target.AdmitNew(); err != nil {
+	if err := n.path.AdmitNew(n.life.Context(), n.options.Target); err != nil {
 		return err
 	}
 	if n.grant.OneObject() { // It may write no other blob. The directories exist by the file's name, for as long as that does.

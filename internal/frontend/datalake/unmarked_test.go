@@ -111,3 +111,24 @@ func TestDeleteBlobIsAnsweredAsSuchWhateverItAccepts(t *testing.T) {
 		w.has("prefix/blob")
 	})
 }
+
+func TestADataLakeSDKsPlainDeleteIsAnsweredInItsOwnTerms(t *testing.T) {
+	inWorld(t, func(w *world) {
+		java := []string{"User-Agent", "azsdk-java-azure-storage-file-datalake/12.14.0"}
+		w.expect(http.StatusCreated, "PUT /dir/a?resource=file", "")
+		w.expect(http.StatusConflict, "DELETE dir", "", java...)
+		w.expect(http.StatusOK, "DELETE /dir/a", "", java...)
+		w.has("dir/")
+	})
+}
+
+func TestTheHolderOfALeaseOnUncommittedBlocksMayCreateTheFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.expect(http.StatusCreated, "PUT a?comp=block&blockid=AAAA", "x")
+		w.expect(http.StatusCreated, "PUT a?comp=lease", "", "x-ms-lease-action", "acquire", "x-ms-lease-duration", "-1", "x-ms-proposed-lease-id", someLease)
+		w.expect(http.StatusPreconditionFailed, "PUT a?resource=file", "")
+		w.expect(http.StatusPreconditionFailed, "PUT dir/b?resource=file", "", "x-ms-lease-id", someLease)
+		w.expect(http.StatusCreated, "PUT a?resource=file", "", "x-ms-lease-id", someLease)
+		w.has("a")
+	})
+}

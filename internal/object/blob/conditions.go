@@ -85,9 +85,6 @@ func (k *Conditions) AdmitUnleased(modified Ticks) error {
 // AdmitShown decides whether something that has no blob may be read, by the status that it is shown with.
 func (k *Conditions) AdmitShown(s *Status) error { return k.admitRead(&s.Properties, s.Now) }
 
-// AdmitNew decides whether a blob may be made where there is none.
-func (k *Conditions) AdmitNew() error { return k.admitFirst(Lease{}, 0) }
-
 // check applies the conditions of a write, but for its lease, to something that
 // exists. An ETag condition overrides the date condition of the same sense.
 func (k *Conditions) check(modified Ticks, tags []Tag) error {

@@ -107,7 +107,11 @@ func (b *rows) replaceableByCopy(k *Conditions, p *Properties) (*head, error) {
 		return b.replaceableBy(k, p.Type)
 	}
 	old, err := b.overwritable(k, p.Type, &p.Tier)
-	if old != nil && old.Lease.Seconds != 0 && old.Lease.State(b.run).Locked() {
+	lease := b.stagedLease
+	if old != nil {
+		lease = old.Lease
+	}
+	if err == nil && lease.Seconds != 0 && lease.State(b.run).Locked() {
 		return nil, errFiniteLease
 	}
 	return old, err

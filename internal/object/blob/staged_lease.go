@@ -1,6 +1,10 @@
 package blob
 
-import "strake/internal/format"
+import (
+	"context"
+
+	"strake/internal/format"
+)
 
 // A blob that has only uncommitted blocks can be leased. It has no head, so its stage keeps the lease until a head takes that
 // over. The lease ends with the blocks if those expire.
@@ -10,6 +14,18 @@ func (b *stages) leasedStage() (stage, error) {
 	s, err := b.stage()
 	b.tx.DependOn(s.lease.lapses())
 	return s, err
+}
+
+// AdmitNew refuses conditions that cannot hold for a blob that has no head. It asks the owner only about a lease that they name.
+func (r Ref) AdmitNew(ctx context.Context, k Conditions) error {
+	if k.LeaseID != "" {
+		if _, err := r.BlockList(ctx, 0, Committed, Conditions{LeaseID: k.LeaseID}); err == nil {
+			k.LeaseID = ""
+		} else if refusalCode(err) != refusalCode(errNotFound) {
+			return err
+		}
+	}
+	return k.admitFirst(Lease{}, 0)
 }
 
 // leaseUncommitted changes the lease of a blob that has no head.

@@ -107,3 +107,11 @@ func TestARestoreMovesTheLeaseOfUncommittedBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyNeedsAnInfiniteLeaseOnUncommittedBlocksToo(t *testing.T) {
+	f := newFixture(t)
+	f.stage("a")
+	must.Succeed(t, f.acquire(15))
+	_, err := f.ref.Copy(t.Context(), Properties{Type: BlockBlob, Origin: Origin{ID: "id"}}, nil, Conditions{LeaseID: "mine"})
+	f.refused(err, errFiniteLease)
+}
