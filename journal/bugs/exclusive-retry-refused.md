@@ -41,4 +41,19 @@ A wrong guess was that a retry which is refused could also leave every name as i
 
 A retry with a condition that still held used to get 201, and now gets 404. Hadoop's retry gets no continuation while it finishes the record. If it hangs up, its next retry goes on from there.
 
-A rename that an obstacle has stopped for an hour [gives up its claims](rename-given-up.md), so that others can use both names. Its retries have got 500 for that hour, and a later request is a new rename.
+A rename that is refused while its destination has a blob also reads the log of renames, which has only those that are under way or suspended.
+
+## Attempts to break it
+
+**Broke, twice.** An independent reading found two more ways to a 4xx for a rename that had begun, and tests in virtual time showed both.
+
+- A rename that an obstacle has stopped for an hour [gives up its claims](rename-given-up.md). Its retry was then a new rename, and got 409 or 412, though the rest was moved once the lease had gone. Before a refusal is sent, the request now looks in the log for a suspended rename of the same names, and finishes that as it would any other. If the obstacle is still there it suspends the rename again, and gets 500.
+- An account that had been linked to a second site since the first try refused the retry with 400. That check now comes after the source has been locked, so an earlier try is met first. A rename of a missing source in a linked account therefore gets 404.
+
+| other way to find a suspended rename | why not |
+| --- | --- |
+| Follow the ID in the destination's delivery. | A merge leaves none, and a restore gives the record another. |
+| Leave a claim that stops nobody. | Renames that 0.8.0 has suspended would lack it. |
+
+The first version of that fix got `BlobBeingMoved` from its own lock, which is released in the background. It now waits for that.
+The tests are `TestTheRetryOfASuspendedRenameIsNotRefused`, and `TestALinkDoesNotRefuseTheRetryOfARenameThatHasBegun` in `test/sites`.

@@ -2,11 +2,14 @@ package sites_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/lease"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
@@ -116,4 +119,34 @@ func TestAPromotionFinishesARestoredRenameOnlyIfThatHasNotEnded(t *testing.T) {
 			p.awaitNames(own(p.secondary), "again", "new", "new/a")
 		})
 	}
+}
+
+func TestALinkDoesNotRefuseTheRetryOfARenameThatHasBegun(t *testing.T) {
+	withPair(t, func(p *pair) {
+		scans := own(p.primary).Blobs.ServiceClient().NewContainerClient("scans")
+		rename := func(to string) int {
+			address, signature, _ := strings.Cut(must.Get(scans.GetSASURL(sas.ContainerPermissions{Read: true, Write: true, Delete: true}, time.Now().Add(time.Hour), nil)), "?")
+			request := must.Get(http.NewRequestWithContext(p.Context(), http.MethodPut, address+"/"+to+"?"+signature, nil))
+			request.Header.Set("x-ms-rename-source", "/scans/old")
+			response := must.Get(p.primary.HTTP.Do(request))
+			response.Body.Close()
+			return response.StatusCode
+		}
+		must.Succeed(p, p.put(own(p.primary), "old/a", noise(10)))
+		leased := must.Get(lease.NewBlobClient(scans.NewBlobClient("old/a"), nil))
+		must.Get(leased.AcquireLease(p.Context(), -1, nil))
+		p.interruptRename(true)
+		p.link()
+		if other, retry := rename("other"), rename("new"); other != http.StatusBadRequest || retry != http.StatusInternalServerError {
+			p.Errorf("a new rename gets %d, and the retry %d", other, retry)
+		}
+		must.Get(leased.BreakLease(p.Context(), nil))
+		p.cut()
+		if retry := rename("new"); retry != http.StatusInternalServerError {
+			p.Errorf("while the copy cannot cross, the retry gets %d", retry)
+		}
+		p.awaitNames(own(p.primary), "scans", "new", "new/a", "old/a")
+		p.primary.Heal()
+		p.awaitNames(secondaryName(p.secondary), "scans", "new", "new/a")
+	})
 }

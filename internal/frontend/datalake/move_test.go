@@ -72,6 +72,7 @@ func TestARenameThatMayReplaceNothingCanBeFinishedWhereverItStopped(t *testing.T
 
 func TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy(t *testing.T) {
 	const tags = "<Tags><TagSet><Tag><Key>keep</Key><Value>yes</Value></Tag></TagSet></Tags>"
+	keepsTheCopy := map[string]bool{"a write to the copy": true, "that, and a move away and back": true, "another file's copy": true}
 	for name, changes := range map[string][]request{
 		"an append to the source": {sending("PATCH old/f?action=append&position=2", "z")},
 		"other appended bytes":    {sending("PATCH old/f?action=flush&position=1", ""), sending("PATCH old/f?action=append&position=1", "z")},
@@ -85,33 +86,43 @@ func TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy(t *testing.T) {
 		},
 		"another file's copy": {sending("PUT new/f", "", from("new/g")...)},
 	} {
-		inWorld(t, func(w *world) {
-			for _, path := range []string{"old/f", "old/g"} {
-				w.putBlob(path, "x")
-				w.expect(http.StatusAccepted, "PATCH "+path+"?action=append&position=1", "y")
+		for _, claimed := range []bool{false, true} {
+			if claimed && keepsTheCopy[name] { // Its original would rightly be deleted.
+				continue
 			}
-			w.permit("rcd")
-			w.intercept(func(command string) error {
-				if command == "blob.delete" {
-					return rpc.Errorf(rpc.Unavailable, "stopped")
+			inWorld(t, func(w *world) {
+				for _, path := range []string{"old/f", "old/g"} {
+					w.putBlob(path, "x")
+					w.expect(http.StatusAccepted, "PATCH "+path+"?action=append&position=1", "y")
 				}
-				return nil
+				w.permit("rcd")
+				w.intercept(func(command string) error {
+					if command == "blob.delete" {
+						return rpc.Errorf(rpc.Unavailable, "stopped")
+					}
+					return nil
+				})
+				w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
+				w.intercept(func(string) error { return nil })
+				if !claimed {
+					w.dropClaims()
+				}
+				w.permit("racwdt")
+				for _, change := range changes {
+					if a := change(w); !a.succeeded() {
+						w.Fatalf("%s gave %d %s", name, a.status, a.body)
+					}
+				}
+				w.permit("rcd")
+				before, versions := w.names(""), w.etagOf("old/f")+w.etagOf("new/f")
+				if claimed { // The retry first finishes the rename from its record.
+					before = slices.DeleteFunc(before, func(name string) bool { return name == "old/g" })
+				}
+				if retry := w.send("PUT new", "", from("old")...); retry.status != http.StatusForbidden || !slices.Equal(before, w.names("")) || w.etagOf("old/f")+w.etagOf("new/f") != versions {
+					w.Errorf("after %s, claimed %t, the retry gave %d, and the names are %v", name, claimed, retry.status, w.names(""))
+				}
 			})
-			w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
-			w.intercept(func(string) error { return nil })
-			w.dropClaims() // Or else the retry first finishes the rename from its record.
-			w.permit("racwdt")
-			for _, change := range changes {
-				if a := change(w); !a.succeeded() {
-					w.Fatalf("%s gave %d %s", name, a.status, a.body)
-				}
-			}
-			w.permit("rcd")
-			before := w.names("")
-			if retry := w.send("PUT new", "", from("old")...); retry.status != http.StatusForbidden || !slices.Equal(before, w.names("")) {
-				w.Errorf("after %s the retry gave %d, and the names are %v", name, retry.status, w.names(""))
-			}
-		})
+		}
 	}
 }
 

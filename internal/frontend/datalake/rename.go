@@ -118,7 +118,7 @@ func (n *renaming) begin(locked *intentLock) error {
 	source, err := lookUp(ctx, n.source)
 	if err == nil && source.kind == absent || isNoFileSystem(err) {
 		return errNoSource
-	} else if err != nil {
+	} else if err := cmp.Or(err, n.checkUnlinked()); err != nil { // No sooner, since an earlier try may have begun before the link.
 		return err
 	}
 	existing, destinationErr := n.checkDestination(source.kind) // First, so that it has seen nothing of a walk that begins later.

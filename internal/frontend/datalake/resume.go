@@ -93,7 +93,9 @@ func (s *Service) finish(life *background, id string, log *slog.Logger) {
 			log.Info("finished a rename that was interrupted")
 		}
 	case isObstacle(err) && overdue:
-		n.suspend(log.With("error", err))
+		if n.suspend() == nil && n.begun { // After a failure the next attempt does this.
+			log.Warn("a rename that was interrupted has left blobs in its source, and will move them once nothing is in their way", "error", err)
+		}
 		return
 	default:
 		log.Debug("cannot finish a rename at present", "error", err)

@@ -16,11 +16,12 @@ func (n *renaming) renameAfterEarlierTries() error {
 	var earlier *renaming
 	err := n.lockSource()
 	for range maxAttempts {
-		claim, claimed := errors.AsType[claimedBy](err)
-		if !claimed || !n.repeats(claim.Rename) {
+		record, findErr := n.earlierTryBehind(err)
+		if record == nil {
+			err = cmp.Or(findErr, err)
 			break
 		}
-		if earlier, err = n.finishEarlierTry(*claim.Rename); err != nil {
+		if earlier, err = n.finishEarlierTry(*record); err != nil {
 			n.progress.changed.Store(true)
 			return err
 		}
@@ -36,6 +37,31 @@ func (n *renaming) renameAfterEarlierTries() error {
 	return err
 }
 
+// earlierTryBehind returns the begun rename of the same names, if there is one, that may have caused a refusal.
+// One that is suspended has no claim, so only the log can tell of it.
+func (n *renaming) earlierTryBehind(refusal error) (*blob.Rename, error) {
+	if claim, claimed := errors.AsType[claimedBy](refusal); claimed && n.repeats(claim.Rename) {
+		return claim.Rename, nil
+	}
+	if !isObstacle(refusal) || refusal == errNoSource || n.progress.changed.Load() {
+		return nil, nil
+	}
+	ctx, release := n.life.Step()
+	defer release()
+	destination, err := lookUp(ctx, n.path)
+	if err != nil || !destination.hasBlob() {
+		return nil, unlessNoFileSystem(err)
+	}
+	records, err := n.renames.All(ctx)
+	for _, r := range records {
+		if r.Suspended && r.Account == n.path.Container.Account && n.repeats(&r) && hasBegun(&r, &destination) {
+			_ = n.source.AwaitUnlocked(ctx) // This request's own lock is still being released.
+			return &r, nil
+		}
+	}
+	return nil, err
+}
+
 func (n *renaming) finishEarlierTry(record blob.Rename) (_ *renaming, err error) {
 	if record.Replaces, err = n.renames.Replaces(n.life.Context(), record.ID); err != nil {
 		return nil, err
@@ -43,6 +69,9 @@ func (n *renaming) finishEarlierTry(record blob.Rename) (_ *renaming, err error)
 	record.LeaseID = cmp.Or(n.Source.LeaseID, record.LeaseID) // The source may have been leased anew.
 	earlier := n.resuming(n.life, &record)
 	if err := earlier.resume(); err != nil {
+		if record.Suspended && isObstacle(err) {
+			_ = earlier.suspend() // Or else the next front-end to take it does.
+		}
 		return nil, err
 	}
 	return earlier, n.forget(n.life.Renew(), record.ID, earlier.source, earlier.path)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"strake/internal/object/blob"
+	"strake/test/must"
 )
 
 const someLease = "11111111-1111-1111-1111-111111111111"
@@ -196,4 +197,42 @@ func TestARetrysETagIsNotThatOfALaterWrite(t *testing.T) {
 			w.Errorf("the retry has the ETag %s, want %s, and there is %q", got, copied, w.state())
 		}
 	})
+}
+
+// A refusal would say that nothing has been done, though the rename is half done and will be finished.
+func TestTheRetryOfASuspendedRenameIsNotRefused(t *testing.T) {
+	for name, tc := range retriedRenames {
+		for _, condition := range []string{"none", "exclusive"} {
+			inWorld(t, func(w *world) {
+				w.fill(tc.blobs...)
+				leased := tc.blobs[0]
+				if leased != "old" {
+					leased = "old/a"
+				}
+				w.dieAfter(nth(1, "blob.copy"))
+				w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
+				w.revive()
+				time.Sleep(blob.RenameGrace)
+				w.leaseForGood(leased)
+				w.otherFrontend(nil)
+				time.Sleep(maxBlocked + settleTime)
+				w.permit("racwdl")
+				headers := from("old", renameConditions[condition].prepare(w)...)
+				if a := w.send("PUT new", "", headers...); a.status != http.StatusInternalServerError || !strings.Contains(a.body, "LeaseIdMissing") {
+					w.Errorf("%s, %s: behind the lease the retry gets %d %s", name, condition, a.status, a.body)
+				}
+				if claims := must.Get(blob.Claims{Container: w.lake, Name: "old"}.All(w.Context())); len(claims) > 0 {
+					w.Errorf("%s, %s: the retry has left the claims %v", name, condition, claims)
+				}
+				if a := w.send("PUT other", "", from("old")...); a.Get("x-ms-error-code") != "LeaseIdMissing" {
+					w.Errorf("%s: a rename to another place gets %d %s", name, a.status, a.body)
+				}
+				w.expect(http.StatusAccepted, "POST "+leased, "", "x-ms-lease-action", "break")
+				if a := w.send("PUT new", "", headers...); !a.succeeded() && !a.findsNoSource() || w.state() != tc.after {
+					w.Errorf("%s, %s: the retry gets %d %s, and there is %q", name, condition, a.status, a.body, w.state())
+				}
+				w.settle()
+			})
+		}
+	}
 }

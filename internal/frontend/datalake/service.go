@@ -102,9 +102,6 @@ func (c *call) serve() (err error) {
 	if err := blobapi.AdmitWrite(c.r, &c.path); err != nil {
 		return err
 	}
-	if c.r.Header(renameSourceHeader) != "" && c.r.Query("continuation") == "" && c.isLinked() {
-		return errLinked
-	}
 	c.path.Container.Cause.Operation = operationName(c.r)
 	if err := refuseUnsupported(c.r); err != nil {
 		return err

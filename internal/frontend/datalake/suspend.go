@@ -2,7 +2,6 @@ package datalake
 
 import (
 	"cmp"
-	"log/slog"
 	"maps"
 	"slices"
 
@@ -13,17 +12,14 @@ import (
 // suspended: it gives up its claims, and keeps its record. Front-ends watch it without any lock, and go on with it once nothing is in its way.
 
 // suspend removes the claims under the source's lock, since another front-end may have taken the rename meanwhile.
-func (n *renaming) suspend(log *slog.Logger) {
+func (n *renaming) suspend() error {
 	n.life.Renew()
-	err := n.withLock(n.source, "", func(source *intentLock) error {
+	return n.withLock(n.source, "", func(source *intentLock) error {
 		if err := n.renames.Suspend(n.life.Context(), n.resumed.ID); err != nil {
 			return err
 		}
 		return n.unclaim(n.life.Context(), n.resumed.ID, source.on, n.path)
 	})
-	if err == nil && n.begun { // After a failure the next attempt does this.
-		log.Warn("a rename that was interrupted has left blobs in its source, and will move them once nothing is in their way")
-	}
 }
 
 // staysSuspended reports whether the rename is suspended, and is seen to have an obstacle still. Otherwise it is worth an attempt.
