@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"strake/internal/format"
@@ -73,6 +74,17 @@ func foundWith(t *testing.T, release cluster.Release, c *cluster.Cluster) {
 func awaitHealthy(t *testing.T, binary string, c *cluster.Cluster) {
 	t.Helper()
 	runRelease(t, binary, c, "status", "--wait", "60s")
+}
+
+// awaitRebuilt is awaitHealthy after a rebuild, which has no record of any empty extents that were just being made.
+func awaitRebuilt(binary string, c *cluster.Cluster) {
+	c.Await("the rebuilt cluster to be healthy", func() error {
+		_, err := cluster.RunWith(binary, "status", "--wait", "2s", "--dir", c.Dir)
+		if err != nil && strings.Contains(err.Error(), "empty replica") {
+			_, _ = cluster.RunWith(binary, "extent", "drop-unexplained", "--accept-data-loss", "--dir", c.Dir) // The next status tells.
+		}
+		return err
+	})
 }
 
 // restartAll kills every node, and then starts them all with the binary.

@@ -47,11 +47,7 @@ func TestAClusterThatWasRebuiltAtFormat6IsUpgradedAndRebuiltAgain(t *testing.T) 
 	c.Kill("cn1", "dn1")
 	replaceAndRebuild(old, "--accept-data-loss")
 	c.StartNodes("cn1", "dn1")
-	c.Await("the old release to be healthy", func() error { // It has no record of the empty extents that were just being made.
-		_, _ = cluster.RunWith(old, "extent", "drop-unexplained", "--accept-data-loss", "--dir", c.Dir)
-		_, err := cluster.RunWith(old, "status", "--wait", "2s", "--dir", c.Dir)
-		return err
-	})
+	awaitRebuilt(old, c)
 
 	restartAll(t, current, c)
 	run(current, "upgrade", "finalize")
@@ -59,6 +55,7 @@ func TestAClusterThatWasRebuiltAtFormat6IsUpgradedAndRebuiltAgain(t *testing.T) 
 	ledger.Record()
 	before := c.Status().Streams.Manager.Recovery()
 	replaceAndRebuild(current)
+	awaitRebuilt(current, c)
 	if after := c.AwaitHealthy().Streams.Manager.Recovery(); before <= coordinator.RecoverySkip || after != before+1 || len(c.Coordinators.Replacements) != 1 {
 		t.Errorf("the recoveries have the numbers %d and %d, and the membership is %+v", before, after, c.Coordinators)
 	}

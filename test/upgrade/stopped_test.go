@@ -114,7 +114,7 @@ func TestTheMigrationSurvivesACrashAtEachStepAndARebuild(t *testing.T) {
 		c.Wipe(coordinators...)
 		c.StartNodes(coordinators...)
 		c.JSON(nil, "coordinator", "rebuild")
-		c.JSON(nil, "status", "--wait", "60s")
+		awaitRebuilt(cluster.Binary(t), c)
 		e.wantUnchanged()
 		e.use()
 		c.AwaitVerified()
@@ -235,7 +235,12 @@ func TestARenameThatWasInterruptedIsFinishedAfterTheUpgrade(t *testing.T) {
 
 		c.Up()
 		if p.format == 6 {
-			client.do(rename(from))
+			c.Await("the client's retry", func() error { // It gets 500 while the dead front-end's locks last.
+				if a := client.send(rename(from)); a.status != http.StatusCreated {
+					return fmt.Errorf("%d %s", a.status, a.body)
+				}
+				return nil
+			})
 		}
 		c.Await("the end of the rename", func() error {
 			if left, moved := count(from), count(from+1); left != 0 || moved != manyBlobs {

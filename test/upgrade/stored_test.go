@@ -178,7 +178,7 @@ func TestTheLastReleaseReadsAllThatIsWrittenBeforeFinalize(t *testing.T) {
 	c.Wipe(c.IDs(admin.Coordinator)...)
 	c.StartNodes(c.IDs(admin.Coordinator)...)
 	runRelease(t, old, c, "coordinator", "rebuild")
-	runRelease(t, old, c, "status", "--wait", "60s")
+	awaitRebuilt(old, c)
 	e.plain.wantBody("firstsecond", "GET blob/box/moved/file")
 	runRelease(t, old, c, "backup", "restore", "--from", e.place, "--key-file", e.keyFile, "--container", "box", "--as", "restored")
 	e.plain.wantBody(noise(1, 5<<20), "GET blob/restored/copy")
@@ -235,7 +235,7 @@ func TestAClusterThatAReleaseHasRecoveredIsUpgraded(t *testing.T) {
 			c.Wipe(coordinators...)
 			c.StartNodes(coordinators...)
 			runRelease(t, binary, c, "coordinator", "rebuild")
-			awaitHealthy(t, binary, c)
+			awaitRebuilt(binary, c)
 		}
 		replaceAndRebuild(old, "first")
 
