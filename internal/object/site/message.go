@@ -33,7 +33,8 @@ var (
 
 	errFormatBehind = &partition.Refusal{Code: "FormatBehind", Detail: "This site has an earlier format than the other. Upgrade it, and run strake upgrade finalize."}
 
-	errSenderTooOld = &partition.Refusal{Code: "FormatTooOld", Detail: "The sender's format is below 8. Upgrade it too. Its changes wait until then."}
+	// errSenderTooOld has the code by which 0.8.0 knows that an operator is needed.
+	errSenderTooOld = &partition.Refusal{Code: errFormatBehind.Code, Detail: "The sender's format is below 8. Upgrade it too. Its changes wait until then."}
 )
 
 const (
