@@ -86,7 +86,10 @@ func TestASecondaryIsRaisedBeforeItsPrimary(t *testing.T) {
 		})
 		east.KillAll()
 		east.Launch()
-		east.JSON(nil, "site", "failover", east.Account, "--to", west.Dir)
+		east.Await("a failover", func() error { // The seed that the earlier release began must end first.
+			_, err := east.Run("site", "failover", east.Account, "--to", west.Dir)
+			return err
+		})
 		newCaller(t, west, west.Account, west.Key).wantBody("kept", "GET blob/box/blob")
 	})
 }
