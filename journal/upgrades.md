@@ -33,6 +33,7 @@ The price is that a node with an old `node.toml` and no label waits for a coordi
 - **The commands did not notice a cluster of format 2.** They asked each coordinator by its name, which that release does not understand, and took the error for silence. They now ask as a node does.
 - **0.8.0's `upgrade finalize` would have raised a cluster to 9,** since it goes by the number that each node reports, and would have skipped the steps of that format. This was found by reading. Nodes now report 8 in the field that it reads, and 9 in a new one.
 - **A test waited in vain for 38e9842 to be healthy after a rebuild.** The rebuild had missed two empty extents that were just being made, which that release reports until they are dropped. The test now drops them.
+- **Deleting the old side of a check weakened two tests without failing them.** `strake chaos` made its unindexed containers, and a test of restores its old digests, through a gate at an old format. Once nothing read that gate, both made the new form and passed. Each now names the old form.
 
 ### Versions
 
