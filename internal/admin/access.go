@@ -20,6 +20,14 @@ func (c *Client) Decide(ctx context.Context, choice account.Choice) (account.Dec
 	return d, err
 }
 
+// LeastVersion is the leader's, and rises with each loss from now on. A leader of 0.8.0 does not tell it.
+func (c *Client) LeastVersion(ctx context.Context) (least uint64, known bool) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	d, err := ask(ctx, c, account.Decide, account.AsBefore)
+	return d.LeastVersion, err == nil
+}
+
 // AwaitReopened reports whether every account is open, once that is so or the timeout has passed.
 func (c *Client) AwaitReopened(ctx context.Context, d account.Decision, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

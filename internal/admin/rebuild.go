@@ -124,8 +124,7 @@ func (c *Client) Rebuild(ctx context.Context, found mirror.Finding, choice accou
 	}
 	found.Recovery = found.Order.Number
 	d = d.AfterRebuild(before, found.Recovery*coordinator.RecoveryStride, choice)
-	found.State = found.State.With(d.Op())
-	err = c.replaceState(ctx, members, found.Rebuild, found.Order)
+	err = c.replaceState(ctx, members, found.Rebuild, found.Order, d)
 	if err != nil { // Some may be halted, and the cluster may need them. Those that miss this resume by themselves, later.
 		resuming, cancel := context.WithTimeout(context.WithoutCancel(ctx), resumeTimeout)
 		defer cancel()
@@ -152,7 +151,7 @@ func hasLostPermit(states []CoordinatorState, allowed []coordinator.Member) bool
 	return able <= len(states)/2
 }
 
-func (c *Client) replaceState(ctx context.Context, members []coordinator.Member, rebuild coordinator.Rebuild, order membership.Order) error {
+func (c *Client) replaceState(ctx context.Context, members []coordinator.Member, rebuild coordinator.Rebuild, order membership.Order, d account.Decision) error {
 	incarnation := rebuild.Incarnation
 	if c.leaderIsOutdated(ctx) {
 		incarnation = 0 // They have the cluster's state and a leader, and must halt all the same.
@@ -161,6 +160,7 @@ func (c *Client) replaceState(ctx context.Context, members []coordinator.Member,
 	if err == nil {
 		err = c.checkStillLatest(ctx, rebuild, order.Known)
 	}
+	rebuild.State.Changes = append(slices.Clip(rebuild.State.Changes), coordinator.EncodeOps([]coordinator.Op{d.Op()}))
 	encoded := wire.Marshal(rebuild)
 	for offset := 0; err == nil && offset < len(encoded); offset += rebuildPieceBytes {
 		piece := coordinator.Piece{Offset: offset, TotalBytes: len(encoded), Bytes: encoded[offset:min(offset+rebuildPieceBytes, len(encoded))]}

@@ -105,8 +105,8 @@ func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found 
 		r.LinksNotKept = err.Error()
 	}
 	r.Access = awaitReopened(ctx, client, d, reopenWait)
-	if sure && r.Access == accessRenewed { // That was after an earlier loss.
-		r.Access = accessKept
+	if sure && r.Access != accessClosed { // Any choice was for an earlier loss.
+		r.Access = accessUnchanged
 	}
 	return nil
 }

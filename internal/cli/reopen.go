@@ -16,6 +16,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/object/account"
+	"strake/internal/rpc"
 )
 
 const (
@@ -99,13 +100,16 @@ func askForChoice(ctx context.Context, in io.Reader, out io.Writer) (account.Cho
 type accessOutcome string
 
 const (
-	accessKept    accessOutcome = "kept"
-	accessRenewed accessOutcome = "renewed"
-	accessClosed  accessOutcome = "closed"
+	accessUnchanged accessOutcome = "unchanged"
+	accessKept      accessOutcome = "kept"
+	accessRenewed   accessOutcome = "renewed"
+	accessClosed    accessOutcome = "closed"
 )
 
 func (o accessOutcome) explain() string {
 	switch o {
+	case accessUnchanged:
+		return "Nothing has gone back, so access is unchanged."
 	case accessKept:
 		return "The accounts are open, with their access as it is stored."
 	case accessRenewed:
@@ -120,8 +124,28 @@ func awaitReopened(ctx context.Context, client *admin.Client, d account.Decision
 		return accessClosed
 	case d.Choice == account.Renew:
 		return accessRenewed
+	case d.Choice == account.Keep:
+		return accessKept
 	}
-	return accessKept
+	return accessUnchanged
+}
+
+// mindingLoss gives the leader an order that may make a range go back. If none has, the choice is not needed.
+func mindingLoss(ctx context.Context, client *admin.Client, choice account.Choice, order func() error) (accessOutcome, error) {
+	before, knewBefore := client.LeastVersion(ctx)
+	err := order()
+	after, knowsAfter := client.LeastVersion(ctx)
+	switch {
+	case !knewBefore || !knowsAfter || after != before:
+		return afterLoss(ctx, client, choice, err)
+	case err != nil:
+		return "", err
+	}
+	earlier, _ := account.AskDecision.CallWithin(ctx, reopenWait, client.Leader, rpc.None{}) // It may be under way.
+	if !client.AwaitReopened(ctx, earlier, reopenWait) {
+		return accessClosed, nil
+	}
+	return accessUnchanged, nil
 }
 
 // afterLoss follows an order that may have closed the accounts, as even one that has failed may. It returns that failure, if any.
@@ -129,7 +153,7 @@ func afterLoss(ctx context.Context, client *admin.Client, choice account.Choice,
 	d, err := client.Decide(ctx, choice)
 	switch {
 	case failure != nil && err != nil:
-		return "", fmt.Errorf("%w; the accounts may be closed until you run this again, or strake account reopen", failure)
+		return "", fmt.Errorf("%w; the accounts may be closed until you run strake account reopen", failure)
 	case err != nil:
 		return "", fmt.Errorf("that is done, but the accounts stay closed until you run strake account reopen: %w", err)
 	case failure != nil:

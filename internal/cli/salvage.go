@@ -70,13 +70,16 @@ a recovery of the coordinators it is kept, unused, until strake extent drop-unex
 				up = append(up, n.Node.ID)
 			}
 		}
-		const timeout, pause = 5 * time.Second, 500 * time.Millisecond // For a node that has just started.
-		deadline := time.Now().Add(timeout)
-		forced, err := stream.ForceSeals.Call(cmd.Context(), client.Leader, up)
-		for rpc.CodeOf(err) == rpc.Unavailable && time.Now().Before(deadline) && wait.Sleep(cmd.Context(), pause) == nil {
+		var forced int64
+		outcome, err := mindingLoss(cmd.Context(), client, choice, func() (err error) {
+			const timeout, pause = 5 * time.Second, 500 * time.Millisecond // For a node that has just started.
+			deadline := time.Now().Add(timeout)
 			forced, err = stream.ForceSeals.Call(cmd.Context(), client.Leader, up)
-		}
-		outcome, err := afterLoss(cmd.Context(), client, choice, err)
+			for rpc.CodeOf(err) == rpc.Unavailable && time.Now().Before(deadline) && wait.Sleep(cmd.Context(), pause) == nil {
+				forced, err = stream.ForceSeals.Call(cmd.Context(), client.Leader, up)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -96,9 +99,11 @@ and shows no mixture. If its log has no gap, nothing is lost.`,
 	}
 	return onLeader(cmd, goingBack(cmd, func(cmd *cobra.Command, client *admin.Client, choice account.Choice, args []string) error {
 		var outcome accessOutcome
-		err := rangeChange(func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
-			reopened, err := partition.Reopen.Call(ctx, client.Leader, id)
-			outcome, err = afterLoss(ctx, client, choice, err)
+		err := rangeChange(func(ctx context.Context, client *admin.Client, id partition.RangeID) (reopened []partition.RangeStatus, err error) {
+			outcome, err = mindingLoss(ctx, client, choice, func() (err error) {
+				reopened, err = partition.Reopen.Call(ctx, client.Leader, id)
+				return err
+			})
 			return reopened, err
 		}).act(cmd, client, args)
 		if err == nil {

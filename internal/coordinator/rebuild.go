@@ -56,17 +56,6 @@ func (s State) Replay(apply func(Op) error) error {
 	return nil
 }
 
-// With returns the state with one more op. That is part of the last change, whose number the storage nodes know.
-func (s State) With(op Op) State {
-	encoded := EncodeOps([]Op{op})
-	if last := len(s.Changes) - 1; last >= 0 {
-		s.Changes = append(slices.Clip(s.Changes[:last]), slices.Concat(s.Changes[last], encoded))
-	} else {
-		s.Chunks = append(slices.Clip(s.Chunks), encoded)
-	}
-	return s
-}
-
 // Rebuild is what coordinators that have lost their disks are given to go on from.
 type Rebuild struct {
 	Incarnation uint64 `cbor:"Founding"` // That of the cluster's storage nodes.

@@ -1,14 +1,17 @@
 package coordinators
 
 import (
-	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 
 	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/object/account"
 	"strake/internal/stream"
 	"strake/test/cluster"
 	"strake/test/must"
@@ -37,13 +40,25 @@ func withdrawAndForget(t *testing.T) (c *cluster.Cluster, readAnonymously func()
 	return c, readAnonymously, refused
 }
 
+// awaitAnswer allows for a front-end that has yet to read the accounts again, and for no answer of 200 meanwhile.
+func awaitAnswer(t *testing.T, c *cluster.Cluster, readAnonymously func() int, want int) {
+	c.Await(fmt.Sprint("the private container to answer ", want), func() error {
+		status := readAnonymously()
+		if status == http.StatusOK {
+			t.Fatal("the private container is public again")
+		} else if status != want {
+			return fmt.Errorf("it answers %d", status)
+		}
+		return nil
+	})
+}
+
 func checkRenewed(t *testing.T, c *cluster.Cluster, readAnonymously func() int, refused int) {
-	if status := readAnonymously(); status != refused || status == http.StatusOK {
-		t.Errorf("the private container answered %d, and after the recovery %d", refused, status)
-	}
-	if keys := must.Get(c.Run("account", "keys", c.Account)); strings.Contains(string(keys), c.Key) {
-		t.Error("the account has its old key")
-	}
+	c.AwaitStatus("the accounts to be open", func(s *admin.Status) bool {
+		keys, err := c.Run("account", "keys", c.Account)
+		return err == nil && !strings.Contains(string(keys), c.Key) && !causedBy("accounts-closed")(s)
+	})
+	awaitAnswer(t, c, readAnonymously, refused)
 }
 
 func TestARecoveryBringsBackNoPublicAccess(t *testing.T) {
@@ -56,14 +71,6 @@ func TestARecoveryBringsBackNoPublicAccess(t *testing.T) {
 	}
 	c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--renew-access")
 	forceSealsChoosing(c, "--renew-access")
-	c.Await("the account to be reopened", func() error {
-		if status := readAnonymously(); status == http.StatusServiceUnavailable {
-			return errors.New("it answers 503")
-		} else if status != refused {
-			t.Fatalf("the private container answers %d", status)
-		}
-		return nil
-	})
 	checkRenewed(t, c, readAnonymously, refused)
 }
 
@@ -79,12 +86,9 @@ func TestAnInterruptedRecoveryLeavesTheAccountsClosed(t *testing.T) {
 		}
 		return s.Serving() && causedBy("accounts-closed")(s)
 	})
-	if status := readAnonymously(); status != http.StatusServiceUnavailable {
-		t.Errorf("the closed account answers %d", status)
-	}
+	awaitAnswer(t, c, readAnonymously, http.StatusServiceUnavailable)
 	c.JSON(nil, "account", "reopen", "--renew-access")
 	checkRenewed(t, c, readAnonymously, refused)
-	c.AwaitStatus("the verdict to clear", func(s *admin.Status) bool { return !causedBy("accounts-closed")(s) })
 }
 
 // The accounts' rows cannot be written, so they cannot say that the rebuild has lost nothing.
@@ -100,4 +104,29 @@ func TestARebuildWithTwoRacksServesReads(t *testing.T) {
 	c.JSON(nil, "coordinator", "rebuild")
 	ledger := c.ClientsVia(frontends[0], cluster.NoRetries).Blobs.ServiceClient().NewContainerClient("ledger")
 	c.Await("a read", func() error { _, err := ledger.GetProperties(t.Context(), nil); return err })
+}
+
+// The first is given a state that is all snapshot, as it is just after the mirror has moved.
+func TestRebuildsThatLoseNothingCloseNoAccount(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{Racks: 3}), t.Context()
+	for _, folded := range []bool{true, false} {
+		c.AwaitStatus("a whole mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 3 })
+		c.Wipe(c.IDs(admin.Coordinator)...)
+		c.StartNodes(c.IDs(admin.Coordinator)...)
+		found := must.Get(c.Admin.ReadMirror(ctx))
+		if folded {
+			var ops []coordinator.Op
+			must.Succeed(t, found.State.Replay(func(op coordinator.Op) error { ops = append(ops, op); return nil }))
+			ops = slices.DeleteFunc(coordinator.Net(ops), func(op coordinator.Op) bool { return op.Value == nil })
+			found.State = coordinator.State{Sequence: found.State.Last(), Chunks: [][]byte{coordinator.EncodeOps(ops)}}
+		}
+		must.Get(c.Admin.Rebuild(ctx, found, account.AsBefore))
+		must.Get(c.ClientsVia(c.IDs(admin.Frontend)[0], cluster.QuickRetries).Blobs.CreateContainer(ctx, fmt.Sprint("folded-", folded), nil))
+	}
+	var sealed struct{ Access string }
+	if c.JSON(&sealed, "extent", "force-seal", "--accept-data-loss", "--renew-access"); sealed.Access != "unchanged" {
+		t.Errorf("a forced seal of nothing calls access %q", sealed.Access)
+	}
+	c.ExpectKeys(map[string]bool{c.Key: true})
 }

@@ -30,10 +30,11 @@ func PresumeConfirmed(ctx context.Context, executor partition.Executor) error {
 }
 
 // doubt takes the presumption back if isWrong says so, and so closes each account that no operator has confirmed.
+// It goes by no format, since nodes that have yet to hear of format 9 may have presumed again what a loss took.
 func (g Registry) doubt(ctx context.Context, isWrong func(Snapshot) bool) error {
 	for range maxAttempts {
 		s, err := g.load(ctx)
-		if presumed := s.confirmedForAll(); err != nil || s.Format() >= format.V9 || presumed == 0 || presumed%partition.LossStride != 0 || !isWrong(s) {
+		if presumed := s.confirmedForAll(); err != nil || presumed == 0 || presumed%partition.LossStride != 0 || !isWrong(s) {
 			return err
 		}
 		err = s.store(ctx, g.Executor, record{Name: everyAccount, Amends: true})

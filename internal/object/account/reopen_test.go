@@ -268,6 +268,7 @@ func TestARenewalIsCarriedOutThoughTheLossGoesBackToBeforeTheUpgrade(t *testing.
 		d := c.lose(Renew)
 		if presumedAgain {
 			must.Succeed(t, PresumeConfirmed(t.Context(), c.rows))
+			c.rows.Format.Hear(format.V9)
 		}
 		if !c.snapshot().Awaits(d, c.Configured) || c.CarryOut(t.Context(), d) != nil || len(c.left()) > 0 {
 			t.Errorf("the account has %q", c.left())
