@@ -113,6 +113,14 @@ groups:
           summary: "Some ranges are not fully served."
           runbook: docs/reference/runbook.md#ranges-unserved
 
+      - alert: StrakeAccountsClosed
+        expr: max(strake_cluster_problem{cause="accounts-closed"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A loss of data has closed some accounts, whose requests get 503."
+          runbook: docs/reference/runbook.md#accounts-closed
+
       - alert: StrakeFrontEndsDown
         expr: max(strake_cluster_problem{cause="frontends-down"}) == 1
         for: 1m

@@ -72,7 +72,8 @@ type past struct {
 }
 
 func makePast(t *testing.T, c *cluster.Cluster, ledger *cluster.Ledger) *past {
-	p := &past{Cluster: c, ledger: ledger, revokedKey: c.SecondKey}
+	c.JSON(nil, "account", "rotate", c.Account, "key2") // The emulator's account begins with only one.
+	p := &past{Cluster: c, ledger: ledger, revokedKey: must.Get(admin.Load(c.Dir)).SecondKey}
 	blobs, ctx := c.Clients().Blobs, t.Context()
 	for _, name := range []string{"documents", "gone"} {
 		must.Get(blobs.CreateContainer(ctx, name, nil))
