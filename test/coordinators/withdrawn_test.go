@@ -112,6 +112,7 @@ func TestRebuildsThatLoseNothingCloseNoAccount(t *testing.T) {
 	c, ctx := cluster.Start(t, cluster.Options{Racks: 3}), t.Context()
 	for _, folded := range []bool{true, false} {
 		c.AwaitStatus("a whole mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 3 })
+		c.JSON(nil, "range", "split", c.Status().Ranges[0].ID, "--at", fmt.Sprint(c.Account, "/", folded)) // The mirror then has changes.
 		c.Wipe(c.IDs(admin.Coordinator)...)
 		c.StartNodes(c.IDs(admin.Coordinator)...)
 		found := must.Get(c.Admin.ReadMirror(ctx))
