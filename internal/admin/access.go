@@ -14,8 +14,8 @@ func (c *Client) Decide(ctx context.Context, choice account.Choice) (account.Dec
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	d, err := ask(ctx, c, account.Decide, choice)
-	if c.isOldLeader(err) {
-		return c.decideForOldLeader(ctx, choice)
+	if isOldLeader(c, err) {
+		return decideForOldLeader(ctx, c, choice)
 	}
 	return d, err
 }

@@ -36,12 +36,12 @@ func (c *Client) CheckCanRenew(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) isOldLeader(err error) bool {
+func isOldLeader(c *Client, err error) bool {
 	return !c.Endpoint.Format().AtLeast(format.V9) && rpc.CodeOf(err) == rpc.Unavailable && strings.Contains(err.Error(), "does not serve method")
 }
 
 // decideForOldLeader returns a decision that only standIn carries out. That leader does not say how far forced seals have raised the least version.
-func (c *Client) decideForOldLeader(ctx context.Context, choice account.Choice) (account.Decision, error) {
+func decideForOldLeader(ctx context.Context, c *Client, choice account.Choice) (account.Decision, error) {
 	status, err := ask(ctx, c, stream.Status, rpc.None{})
 	least := status.Manager.RecoveryBase()
 	return account.Decision{LeastVersion: least, Since: least, Choice: choice}, err
