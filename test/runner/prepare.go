@@ -130,7 +130,9 @@ func plan(o options, targets []*target, known costs) (jobs []*job) {
 				testID: id, lane: t.pkg.lane(), background: t.suite.background, raceServer: t.suite.raceServer,
 				dir:     filepath.Join(o.root, t.pkg.path),
 				command: slices.Concat([]string{t.program, "-test.run=^" + test + "$"}, t.suite.flags),
-				env:     []string{"STRAKE_BINARY=" + serverPath(o.root, t.suite.raceServer)},
+			}
+			if t.pkg.startsClusters() {
+				j.env = []string{"STRAKE_BINARY=" + serverPath(o.root, t.suite.raceServer)}
 			}
 			j.seconds, j.needs = known.estimate(id, t.pkg.startsClusters(), t.suite.background)
 			for i := range o.count {

@@ -10,7 +10,7 @@ import (
 // testID names a top-level test in one suite.
 type testID struct{ suite, pkg, test string }
 
-var lintID = testID{"lint", ".", "Lint"}
+var lintID = testID{"lint", "all", "Lint"}
 
 // A job is one process.
 type job struct {
