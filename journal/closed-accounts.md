@@ -2,7 +2,7 @@
 
 ## The problem
 
-A lost write may have withdrawn access. Front-ends remembered withdrawals and made them again, in about 1,300 lines that had taken eight fixes and [could not be completed](bugs/forgotten-withdrawal.md). The options below were reasoned, and only the chosen ones were built.
+A lost write may have withdrawn access. Front-ends remembered withdrawals and made them again, in about 1,200 lines that [could not be completed](bugs/forgotten-withdrawal.md). The options below were reasoned, and only the chosen ones were built.
 
 ## The rule
 
@@ -23,7 +23,7 @@ The other commands record it just after the loss. If they die in between, the ve
 It was a wrong guess that a range which is served can also be written. After a rebuild with one rack of three down, 0.8.0 answered a read with 200, and the first build with 503 until the rack was back, in one run of each: the accounts' range was read-only.
 So a front-end that finds closed rows now asks the leader for the decision, and admits at once whatever that keeps. The write follows when it can.
 
-The first build added the rebuild's record as a last chunk of the snapshot when the state had no changes, to keep the changes' numbers. But a snapshot must be in order of key, and the misplaced record then overrode the next rebuild's, which closed a cluster that had lost nothing. An upgrade test with three rebuilds showed that once. The record is now a change of its own.
+The first build added the rebuild's record as a last chunk of the snapshot when the state had no changes, to keep the changes' numbers. But a snapshot must be in order of key, and the misplaced record then overrode the next rebuild's, which closed a cluster that had lost nothing. An upgrade test with three rebuilds showed that in about half its runs. The record is now a change of its own.
 
 A promotion needs no closed state. The site already serves nobody under the account's name until its last step, so the renewal simply comes before that.
 

@@ -24,7 +24,7 @@ The cluster need not know what it forgot, since an operator is present at every 
 
 - `TestWithdrawnAccessAdmitsNobodyAfterALoss` takes a key and each kind of rule back, at a front-end that has copies and at a new one that remembers nothing.
 - `TestAnAccountOpensOnlyWithAllOfTheChoiceCarriedOut` and `TestAPromotedSiteServesNobodyByAccessThatWasToBeRenewed` interrupt the work after each of its writes.
-- `TestARecoveryBringsBackNoPublicAccess` and `TestAnInterruptedRecoveryLeavesTheAccountsClosed` use real processes, as do `TestARebuildWithTwoRacksServesReads` and `TestOnlyALossAfterAnUpgradeHasBegunClosesTheAccounts`.
+- `TestARecoveryBringsBackNoPublicAccess` and `TestAnInterruptedRecoveryLeavesTheAccountsClosed` use real processes, as do `TestRebuildsThatLoseNothingCloseNoAccount`, `TestARebuildWithTwoRacksServesReads` and `TestOnlyALossAfterAnUpgradeHasBegunClosesTheAccounts`.
 - The other tests in `internal/object/account/reopen_test.go` cover rebuilds, issuers, seeds and upgrades.
 
 ## Cost
