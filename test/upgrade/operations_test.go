@@ -74,7 +74,7 @@ func TestGoingBackAfterAForcedRecovery(t *testing.T) {
 		})
 		flags := map[string][]string{current: {"--keep-access"}}[binary]
 		runRelease(t, binary, c, append([]string{"coordinator", "recover", "--accept-data-loss"}, flags...)...)
-		awaitHealthy(t, binary, c)
+		awaitRebuilt(binary, c)
 	}
 	writer.do("PUT blob/box?restype=container", "")
 	for _, binary := range []string{current, old} {

@@ -76,7 +76,7 @@ func awaitHealthy(t *testing.T, binary string, c *cluster.Cluster) {
 	runRelease(t, binary, c, "status", "--wait", "60s")
 }
 
-// awaitRebuilt is awaitHealthy after a rebuild, which has no record of any empty extents that were just being made.
+// awaitRebuilt is awaitHealthy after a rebuild or a forced recovery, which has no record of any empty extents that were just being made.
 func awaitRebuilt(binary string, c *cluster.Cluster) {
 	c.Await("the rebuilt cluster to be healthy", func() error {
 		_, err := cluster.RunWith(binary, "status", "--wait", "2s", "--dir", c.Dir)
