@@ -14,11 +14,12 @@ import (
 	"strake/test/must"
 )
 
+// The IDs are those of release 0.8.0, whose workers leave gaps in the place of lost blocks.
 func TestANodeOfAnEarlierReleaseIsGivenNoWork(t *testing.T) {
 	network, a := rpctest.NewNetwork(), newArchive(t)
 	network.Endpoint(t, "old", func(e *rpc.Endpoint) {
-		rpc.Procedure[archiveAccess, rpc.None]{ID: 0x0630, Name: reach.Name}.Serve(e, new(Worker).reach)
-		rpc.Procedure[loadRequest, loadReply]{ID: 0x0633, Name: loadRows.Name, Lane: rpc.Bulk}.Serve(e, func(context.Context, loadRequest) (loadReply, error) {
+		rpc.Procedure[archiveAccess, rpc.None]{ID: 0x0634, Name: reach.Name}.Serve(e, new(Worker).reach)
+		rpc.Procedure[loadRequest, loadReply]{ID: 0x0635, Name: loadRows.Name, Lane: rpc.Bulk}.Serve(e, func(context.Context, loadRequest) (loadReply, error) {
 			t.Error("it was asked to load rows")
 			return loadReply{}, nil
 		})

@@ -19,12 +19,12 @@ import (
 // What the operator's command asks of workers. All may be repeated, even while an earlier call still runs.
 //
 // A worker translates the rows that it loads. Whenever that changes, reach and loadRows get new IDs, so that
-// a node of another release is given no work. 0x0630 and 0x0633 have been used.
+// a node of another release is given no work. docs/reference/formats.md lists the former ones.
 var (
-	reach       = rpc.Procedure[archiveAccess, rpc.None]{ID: 0x0634, Name: "backup.reach"}
+	reach       = rpc.Procedure[archiveAccess, rpc.None]{ID: 0x0637, Name: "backup.reach"}
 	copyExtent  = rpc.Procedure[fileRequest, rpc.None]{ID: 0x0631, Name: "backup.copy-extent"}
 	checkExtent = rpc.Procedure[fileRequest, rpc.None]{ID: 0x0632, Name: "backup.check-extent"}
-	loadRows    = rpc.Procedure[loadRequest, loadReply]{ID: 0x0635, Name: "backup.load-rows", Lane: rpc.Bulk}
+	loadRows    = rpc.Procedure[loadRequest, loadReply]{ID: 0x0638, Name: "backup.load-rows", Lane: rpc.Bulk}
 	fillPool    = rpc.Procedure[poolRequest, rpc.None]{ID: 0x0636, Name: "backup.fill-pool", Lane: rpc.Bulk}
 )
 

@@ -19,7 +19,7 @@ Two options were weighed.
 - **Read the committed blocks only if the list names one.** Most SDKs name every block as `Latest`, so this needs a second rule. It also leaves Snapshot Blob, Get Block List and renames failing.
 - **Keep a mark for each lost piece, with its block's ID,** as a restore already did for pages. This was chosen. Only the command that reads checks for marks.
 
-The marks need no new format. By its code, release 0.8.0 takes one for a piece of an empty span, whose read gets 500. That was read, and not run.
+The marks need no new format. Release 0.8.0 takes one for a piece of an empty span, whose read fails.
 
 Rows from earlier restores have gaps. A list of blocks reads them as marks of a second kind, which says that the IDs are gone too. The first plan was to treat them like the others.
 That would have been a wrong answer: a piece without an ID belongs to the block before it, so that block would have been listed, and committed, with its lost neighbours' length.
@@ -36,3 +36,11 @@ Marks mend both. An old row with no first piece now counts as a block that was n
 ## Cost
 
 Each write of a row passes over its pieces once more.
+
+## Attempts to break it
+
+An independent test on real processes had a cluster of 0.8.0 lose the last two of a blob's four blocks, and restored its backup in three ways. It read each block, and then put the lost ones again and committed the list.
+
+**Broke:** the new command gave the loading to nodes of 0.8.0, as it would during an upgrade. They left gaps, so even after finalize Get Block List got 500, and the list with only the lost blocks put again got 400. The workers' methods get new IDs whenever their translation of rows changes, and the fix had missed that. They now have them, and `TestANodeOfAnEarlierReleaseIsGivenNoWork` stands for 0.8.0.
+
+**Held:** with that change, nodes of 0.8.0 that were given marks answered 500 or broke off the download, and never returned wrong bytes, even from a copy. None stopped. A restore by 0.8.0's own command was mended after the upgrade by putting every block again, and one in a new cluster by putting only the lost ones. Each was run once or twice.
