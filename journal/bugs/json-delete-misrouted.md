@@ -46,7 +46,6 @@ At a path-style address, a plain delete from a client that does not name a Data 
 | Python 12.12.0 | It was right. | Each delete was applied, and then threw. The directory lost its mark. |
 | Python 12.27.0, which accepts `*/*` | The directory lost its mark. | The same happened. |
 | JavaScript 12.12.0 | It was right. | The delete of `a` was applied, and then threw. `/a` got 404, and the directory lost its mark. |
-| JavaScript 12.31.0 | `/a` got 404, and the directory lost its mark. | The files were deleted. |
 | Java 12.14.0 | It was right. | The first delete threw. |
 | Java 12.28.0 | It was right. | `/a` got 404 and stayed, and the directory lost its mark. |
 
@@ -60,3 +59,7 @@ The older releases take only 200 for success, so the fix had moved the bug from 
 
 So a delete also belongs to the Data Lake API if a product in its `User-Agent` is one of those SDKs. That is what the client says it is, and not a guess from something else. A client that hides its name falls back to Delete Blob, which takes only the name that it gave.
 One that asks for XML stays with the Blob API, because Java lets a Blob client borrow a Data Lake client's pipeline. The name of the .NET SDK follows Microsoft's convention, and was not run.
+
+With that rule all of those were right, as were JavaScript's 12.15.0, 12.16.0 and 12.22.0, which send `paginated`.
+
+JavaScript's Data Lake SDKs from 12.22.0 to 12.31.0 then seemed to delete a directory that was not empty. They had got 409, and had not thrown. On top of the Blob SDK 12.35.0 they throw for no refusal, and 12.31.0 was seen to send none of an operation's headers, not even its conditions. On top of 12.32.0, version 12.22.0 is right. No server can mend that.
