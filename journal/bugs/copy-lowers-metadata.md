@@ -29,3 +29,9 @@ The package makes TLS through a proxy by itself, where no tap can go. So the dia
 ## Cost
 
 About 190 lines, and a copy of each answer's headers.
+
+## Attempts to break it
+
+**Held,** in independent runs on real processes. All of 600 copies, twelve at a time, kept their names. The source sent a `100 Continue` first, bare line feeds, 20 KB of headers, one byte at a time, no body, or a body that looked like headers.
+Copies by HTTPS kept them through an HTTP proxy and through a SOCKS proxy, each with a password. A wrong certificate, a proxy's 407 and a silent proxy each gave 503 within 7 s, and left no blob.
+The tunnel has to be our own: `net/http` offers no hook above the TLS that it makes through a proxy, and `x/net/proxy` speaks only SOCKS.

@@ -19,3 +19,7 @@ The rows "only c" of `TestARetryIsNotRefusedWhereverTheFirstTryDied` and `TestAR
 ## Cost
 
 None of its own.
+
+## Attempts to break it
+
+See [exclusive-retry-refused](exclusive-retry-refused.md#attempts-to-break-it). After the fix, `TestARetryThatMayOnlyCreateTakesNoOtherFileForItsCopy` ran only on renames that had lost their claims. It now also runs with them, and requires that both files keep their ETags.

@@ -29,3 +29,7 @@ The .NET SDKs were not run again, since NuGet was out of reach.
 ## Cost
 
 A refusal in a batch is copied once.
+
+## Attempts to break it
+
+**Held** with Python's current SDK, in one run: it still reads refusals that have the byte order mark, for names outside ASCII too. Each of the two tests fails with its fix taken out. The .NET SDKs were not run.

@@ -57,3 +57,6 @@ A rename that is refused while its destination has a blob also reads the log of 
 
 The first version of that fix got `BlobBeingMoved` from its own lock, which is released in the background. It now waits for that.
 The tests are `TestTheRetryOfASuspendedRenameIsNotRefused`, and `TestALinkDoesNotRefuseTheRetryOfARenameThatHasBegun` in `test/sites`.
+
+**Held** on real processes, in one run of each case. The front-end was killed as it began to rename 20,000 files. A retry like Hadoop's got 503 while the lock lasted and then 404, also when its own front-end was killed too, and an unconditional one got 201. Every file had moved by then. The same held when the first try ran on 0.8.0, in a mixed cluster.
+The request that finished the rename took 10 to 38 s on a loaded machine. Java's `HttpURLConnection`, with a read timeout of 8 s, waited out one of 10 s, since a `100 Continue` keeps coming. Hadoop itself was not run.

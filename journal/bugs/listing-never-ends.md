@@ -21,3 +21,7 @@ The .NET SDKs were not run again, since NuGet was out of reach. The bytes are th
 ## Cost
 
 Each end tag compares a few bytes. Answers are a little shorter.
+
+## Attempts to break it
+
+**Held** with Python's current SDKs, in one run: empty values of metadata and tags, an empty message, empty lists, and a blob called `<Name>` were all read. The .NET SDKs were not run again.

@@ -31,3 +31,7 @@ Only a blob that has the mark `File` answers to another name, and the guess from
 ## Cost
 
 A file or a directory from before format 8 gets 404 for `/a` in the Blob API, and a file until it is flushed. Either can always be read as `a`.
+
+## Attempts to break it
+
+**Held,** in one independent run on real processes. Files, empty blobs, empty block lists and copies of files were written by 0.8.0, by each kind of front-end and owner in a mixed cluster, and after finalize. Through every front-end, old or new, only the files answered to `/NAME`. Rows from before format 8 were tried only by the test above.

@@ -54,3 +54,16 @@ Only the first was tried, as a change to the fix. The others were weighed on pap
 Nothing changes for a prefix that one command covers, and a listing in one range reads no row twice unless a prefix begins with over 10,000 rows that it does not show. Such a prefix costs up to 20,000 more rows and two more commands the first time. Later listings read only about that many, however long it is.
 
 An empty prefix that crosses ranges takes two passes, or three in a busy range. For one in two busy ranges, on a loaded machine, a look-up's median went from 2.8 ms to 3.7 ms, and its p99 from 7.1 ms to 8.3 ms. That is one run of each.
+
+## Attempts to break it
+
+**Held,** in two independent runs on real processes. One client kept moving a prefix's only blob among ten or more ranges, with soft delete on. Three others looked it up, and listed it through both APIs in pages of 1, 2 or 5,000.
+
+| Cluster | What went on meanwhile | Look-ups that missed it | Listings that missed it |
+| --- | --- | --- | --- |
+| format 9 | 19 splits, 9 merges, 8 moves, 6 kills and 7 pauses | 0 of 2,688 | 0 of 5,370 |
+| 0.8.0 | splits, a merge and moves | 25 of 975 | 33 of 1,948 |
+| that cluster, mixed, with one node going back | splits, merges, moves and restarts | 132 of 1,883 | 271 of 3,765 |
+| that cluster, after finalize | splits, merges, kills and pauses | 0 of 467 | 0 of 931 |
+
+No request got a 5xx, and an empty prefix was never shown. The mixed cluster has the old bug, as expected, and by then had more ranges.

@@ -25,3 +25,7 @@ The other callers of `blob.Gather` were checked. An owner reads at most 8 pieces
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held,** in one independent run on real processes, on a loaded machine. The final pass over 50,000 blocks of 20 bytes succeeded in 6 s. The test fails if an attempt that has brought only some bytes counts as a failure.

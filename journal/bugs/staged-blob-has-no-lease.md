@@ -37,3 +37,5 @@ An independent reading followed every place that judges a lease without passing 
 - Copy Blob needs an infinite lease on its destination, but took a finite one on uncommitted blocks. See `TestACopyNeedsAnInfiniteLeaseOnUncommittedBlocksToo`.
 
 A directory's rename does not look for such a lease at each new name before it begins. It gets 500, and is finished later, as for a lease that is taken meanwhile.
+
+**Held** in one run on real processes. Lease Blob got 404 in a mixed cluster, whichever release owned the range. After finalize, a lease kept out a block, a put, a delete, a create and a file's rename. It did so after a split, after its owner was killed, and in a restored copy. `TestTheLeaseOfUncommittedBlocksOutlastsAFailover` adds a second site.

@@ -27,3 +27,7 @@ The decoder notes a value that is too large, goes on, and checks the whole entit
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held** with Python's SDK, in one run. A bare key got 400 under `not`, in brackets and after `and` or `or`. A Boolean property, one called `partitionkey`, and `not PartitionKey eq 'x'` still worked. A string or bytes of 1 MiB got `EntityTooLarge`, and 40,000 characters got `PropertyValueTooLarge`.
