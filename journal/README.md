@@ -152,6 +152,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [hostile-requests](hostile-requests.md) | Internal ports want the cluster's ID first, and front-ends bound what strangers and each account can hold. |
 | [neighbours](neighbours.md) | An account may hold a multiple of what it leaves free, of connections and of disk, and its long scans take turns. |
 | [simulation](simulation.md) | The real code runs in Go's virtual time, at the price of exact replay. |
+| [test-queue](test-queue.md) | Tests run as one queue of processes, longest first, and timed tests have cores that no other may use. |
 | [harness](harness.md) | Package `node` wires a whole cluster inside a test, on a platform in memory. |
 | [upgrades](upgrades.md) | Nodes serve at two formats only, and raise earlier ones with the cluster stopped. One gate in each process says when the newest may be written. |
 | [upgrades](upgrades.md) | One gate in each process says when format 7 may be written, and format 2 is rewritten once, before the front-ends serve. |

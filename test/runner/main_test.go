@@ -152,3 +152,10 @@ func TestEverySuiteHasTestsAndEveryPackageOneSuiteWithTheRaceDetector(t *testing
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestAnOpenBugIsNamedOnceForEachOutcome(t *testing.T) {
+	const lines, want = "b showed: 2\na showed: 1\nb did not show: 3\nb showed: 1\n", "a showed: 1\nb did not show: 3\nb showed: 1\n"
+	if got := oneOfEachOutcome(lines); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

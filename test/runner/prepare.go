@@ -90,7 +90,7 @@ func compileCommands(root string, targets []*target) (commands [][]string) {
 	namesakes, commandOf := map[string]int{}, map[string]int{}
 	for _, t := range targets {
 		b, name := t.suite.build, path.Base(t.pkg.path)+".test"
-		kind := fmt.Sprintf("race=%t,tags=%s", b.race, b.tags)
+		kind := fmt.Sprintf("race-%t-tags-%s", b.race, b.tags)
 		dir := filepath.Join(root, "bin", "test", kind, fmt.Sprint(namesakes[kind+name]))
 		namesakes[kind+name]++
 		if _, ok := commandOf[dir]; !ok {
@@ -118,6 +118,9 @@ func listTests(ctx context.Context, root string, targets []*target) error {
 	return listing.Wait()
 }
 
+// timedCores is the least that a timed test is given, since a failover needs more than its average.
+const timedCores = 2
+
 // plan makes a job of each run of each chosen test.
 func plan(o options, targets []*target, known costs) (jobs []*job) {
 	for _, t := range targets {
@@ -135,6 +138,9 @@ func plan(o options, targets []*target, known costs) (jobs []*job) {
 				j.env = []string{"STRAKE_BINARY=" + serverPath(o.root, t.suite.raceServer)}
 			}
 			j.seconds, j.needs = known.estimate(id, t.pkg.startsClusters(), t.suite.background)
+			if j.lane != shared {
+				j.needs.cores = max(j.needs.cores, timedCores)
+			}
 			for i := range o.count {
 				repeat := j
 				if o.count > 1 {

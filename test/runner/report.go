@@ -91,7 +91,7 @@ func (r *report) close(results []*result, planned int) bool {
 	r.printSuites(results)
 	r.printCriticalPath(results)
 	if outcomes, err := os.ReadFile(filepath.Join(r.logs, knownBugsFile)); err == nil {
-		fmt.Fprint(r.out, "\n", strings.Join(slices.Compact(slices.Sorted(strings.Lines(string(outcomes)))), ""))
+		fmt.Fprint(r.out, "\n", oneOfEachOutcome(string(outcomes)))
 	}
 	fmt.Fprintln(r.out)
 	passed, failed, skipped := tally(results)
@@ -108,6 +108,15 @@ func (r *report) close(results []*result, planned int) bool {
 	fmt.Fprintf(r.out, "It took %s. The logs are in %s\n", time.Since(r.began).Round(time.Second), r.logs)
 	fmt.Fprintf(r.out, "%d passed, %d failed\n", len(passed), len(failed)+unfinished)
 	return len(failed)+unfinished > 0
+}
+
+// oneOfEachOutcome keeps a line for each open bug that showed, and for each that did not. One may show in hundreds of seeds.
+func oneOfEachOutcome(lines string) string {
+	return strings.Join(slices.CompactFunc(slices.Sorted(strings.Lines(lines)), func(a, b string) bool {
+		a, _, _ = strings.Cut(a, ":")
+		b, _, _ = strings.Cut(b, ":")
+		return a == b
+	}), "")
 }
 
 func (r *report) printSuites(results []*result) {
