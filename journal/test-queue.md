@@ -56,6 +56,8 @@ Eleven runs failed because of changes that had been merged in the hour before, a
 
 One test bounds the run. Under the race detector `TestARangeThatSwampsItsOwnerIsSplitAndNotPassedRound` needs 11 minutes of one thread and 11 GB. To go much below a quarter of an hour, make its two cases two tests.
 
+After an edit to `partition/server`, `make quick` took 46 s on eight shared cores, of which 23 went on compiling.
+
 ## Wrong guesses
 
 - A test of two sites hung when it first ran alone, which looked like a dependence on its neighbours. It asked for format 7, at which nodes had just stopped serving.
