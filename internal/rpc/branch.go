@@ -22,8 +22,7 @@ func (e *Endpoint) ownBranch() Branch {
 
 // crossesBranches reports whether a method may be called by a node of another branch.
 func (e *Endpoint) crossesBranches(method uint16) bool {
-	_, marked := e.anyBranch.Load(method)
-	return marked || method>>8 == coordinatorMethods
+	return e.methods.find(method).AnyBranch || method>>8 == coordinatorMethods
 }
 
 func (l *link) announceBranchLocked() {

@@ -12,9 +12,9 @@ func (e *Endpoint) SetClock(c *clock.Deadline) { e.clock = c }
 // IsNode is false for an endpoint without an address, such as a command's. It has no deadlines to keep, and must not move the cluster's.
 func (e *Endpoint) IsNode() bool { return e.addr != "" }
 
-// observe takes the clock of a frame. Only nodes send one.
-func (e *Endpoint) observe(f frame) {
-	if f.hasClock {
+// observe takes the clock of a frame. Only nodes send one, and all the frames of one write have the same.
+func (e *Endpoint) observe(f *frame) {
+	if f.hasClock && !f.repeatsClock {
 		e.clock.Observe(f.clock)
 	}
 }

@@ -71,6 +71,7 @@ func (c *connection) read(time.Time) {
 
 // deliver hands over the frames that have come whole, and reports whether to read more.
 func (c *connection) deliver() (more bool) {
+	var lastClock time.Duration
 	for !c.holdBack() {
 		f, whole, err := c.frames.next()
 		if err != nil {
@@ -82,6 +83,7 @@ func (c *connection) deliver() (more bool) {
 		if len(f.body) >= minCountedBytes {
 			c.traffic.received.Add(int64(len(f.body)))
 		}
+		f.repeatsClock, lastClock = f.clock == lastClock && f.clock != 0, f.clock
 		c.receive(f)
 	}
 	return false

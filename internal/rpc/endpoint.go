@@ -73,15 +73,12 @@ type Endpoint struct {
 	name     atomic.Pointer[string]
 	format   atomic.Pointer[format.Gate]
 	traffic  traffic
-	handlers sync.Map // Method ID to Handler.
+	methods  methodTable
 	peers    sync.Map // Address to *Peer.
 	conns    sync.Map // Each net.Conn that has been greeted, whoever dialled.
 	unwanted atomic.Pointer[func(net.Conn) bool]
 
-	branch    atomic.Pointer[Branch]
-	anyBranch sync.Map // The IDs of the methods that are AnyBranch.
-	anyFormat sync.Map // And of those that are AnyFormat.
-
+	branch     atomic.Pointer[Branch]
 	metFounded atomic.Bool
 }
 
@@ -110,15 +107,7 @@ const minCountedBytes = 4 << 10
 
 // Handle serves method with handler, in place of any earlier one. Until then
 // callers are told Unavailable.
-func (e *Endpoint) Handle(method Method, handler Handler) {
-	if method.AnyBranch {
-		e.anyBranch.Store(method.ID, nil)
-	}
-	if method.AnyFormat {
-		e.anyFormat.Store(method.ID, nil)
-	}
-	e.handlers.Store(method.ID, handler)
-}
+func (e *Endpoint) Handle(method Method, handler Handler) { e.methods.set(&served{method, handler}) }
 
 // Listen accepts connections on the local address bind until Close.
 func (e *Endpoint) Listen(bind string) error {
@@ -195,7 +184,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 			conn.Close()
 			return
 		}
-		e.observe(f)
+		e.observe(&f)
 		if !fromNode && f.isFromNode() && e.IsNode() {
 			fromNode = true
 			out.carry(e.clock)
@@ -227,10 +216,9 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 }
 
 func (e *Endpoint) dispatch(method uint16, call Call, body []byte) {
-	handler, ok := e.handlers.Load(method)
-	if !ok {
+	if m := e.methods.find(method); m.handler != nil {
+		m.handler(call, body)
+	} else {
 		call.Fail(Errorf(Unavailable, "%s does not serve method %#04x", e.addr, method))
-		return
 	}
-	handler.(Handler)(call, body)
 }

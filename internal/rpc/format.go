@@ -29,8 +29,7 @@ func (e *Endpoint) isTooOld(known format.Version, method uint16) bool {
 	if known >= format.Newest || known >= e.Format().Version() {
 		return false
 	}
-	_, open := e.anyFormat.Load(method)
-	return !open
+	return !e.methods.find(method).AnyFormat
 }
 
 func (e *Endpoint) errTooOld() error {

@@ -63,6 +63,8 @@ type frame struct {
 	hasClock  bool
 	clock     time.Duration
 	remarks
+
+	repeatsClock bool // The frame before it came in the same read, and had the same clock.
 }
 
 // remarks are the optional fields of an answer. One that is zero is not sent.

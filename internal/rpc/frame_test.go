@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,8 +28,37 @@ func TestTheBytesOfAFrame(t *testing.T) {
 	const want = "02000000" + idAndTag + "6862" + "02000080" + idAndTag + "0504000000000000" + "6862" +
 		"020000c0" + idAndTag + "0504000000000000" + "0706000000000000" + "6862" +
 		"020000e0" + idAndTag + "0504000000000000" + "0706000000000000" + "0908000000000000" + "6862"
-	if got := hex.EncodeToString(out.waiting.copied); got != want || 2*out.waiting.size != len(want) {
-		t.Errorf("got %s, counted as %d bytes", got, out.waiting.size)
+	var sending sendQueue
+	out.take(&sending)
+	if got := hex.EncodeToString(sending.copied); got != want || 2*sending.size != len(want) {
+		t.Errorf("got %s, counted as %d bytes", got, sending.size)
+	}
+}
+
+func TestTheFramesOfAWriteShareTheClockAsTheyLeave(t *testing.T) {
+	var now time.Duration
+	var sending sendQueue
+	var stream bytes.Buffer
+	out := new(outbox)
+	out.carry(clockAt(&now))
+	for range 2 {
+		for _, size := range []int{1, uncopiedBodyBytes, 1} {
+			now += time.Second
+			out.push(1, 1, nil, make([]byte, size), false)
+		}
+		now += 10 * time.Second
+		out.take(&sending)
+		_, _ = new(sending.appendPieces(nil)).WriteTo(&stream)
+		sending.reset()
+	}
+	var clocks []time.Duration
+	receiver := &Endpoint{clock: clockAt(new(time.Duration))}
+	_ = readFrames(&stream, func(f frame) {
+		receiver.observe(&f)
+		clocks = append(clocks, f.clock, receiver.clock.Now())
+	})
+	if want := slices.Concat(slices.Repeat([]time.Duration{13 * time.Second}, 6), slices.Repeat([]time.Duration{26 * time.Second}, 6)); !slices.Equal(clocks, want) {
+		t.Errorf("the clocks of each frame and its receiver were %v", clocks)
 	}
 }
 
@@ -58,10 +88,19 @@ func TestFramesSurviveHoweverTheyAreCut(t *testing.T) {
 	for seed := range uint64(50) {
 		random, out, now := rand.New(rand.NewPCG(seed, 0)), new(outbox), time.Duration(0)
 		var sent []frame
+		var written []byte
+		write := func() {
+			var sending sendQueue
+			out.take(&sending)
+			written = append(written, bytes.Join(sending.appendPieces(nil), nil)...)
+			now += time.Duration(random.Uint32())
+		}
 		for id := range uint64(40) {
+			if random.IntN(3) == 0 {
+				write()
+			}
 			f := frame{id: id, tag: uint16(random.Uint32()), body: bytes.Repeat([]byte{byte(id)}, random.IntN(1<<random.IntN(17))), hasClock: id >= seed}
 			if f.hasClock {
-				now += time.Duration(random.Uint32())
 				f.clock, f.timing = now, trace.Timing(now*time.Duration(id%2))
 				out.carry(clockAt(&now))
 			}
@@ -69,7 +108,8 @@ func TestFramesSurviveHoweverTheyAreCut(t *testing.T) {
 			out.pushAnswer(f.id, f.tag, f.remarks, nil, f.body, false)
 			sent = append(sent, f)
 		}
-		_ = readFrames(choppy{bytes.NewReader(bytes.Join(out.waiting.appendPieces(nil), nil)), random}, func(f frame) { // It ends with the bytes.
+		write()
+		_ = readFrames(choppy{bytes.NewReader(written), random}, func(f frame) { // It ends with the bytes.
 			if want := sent[0]; f.id != want.id || f.tag != want.tag || f.hasClock != want.hasClock || f.clock != want.clock || f.remarks != want.remarks || !bytes.Equal(f.body, want.body) {
 				t.Fatalf("seed %d: frame %d came as frame %d, with clock %v and %d bytes", seed, want.id, f.id, f.clock, len(f.body))
 			}
