@@ -86,6 +86,9 @@ func (c Confirmation) appendTo(b []byte, flags byte) []byte {
 	return append(order.AppendUint32(b, uint32(len(b)-start)), flags)
 }
 
+// RestsOnStamps reports whether a reply of Read has a Proof.
+func RestsOnStamps(body []byte) bool { return len(body) > 0 && body[len(body)-1]&flagStamped != 0 }
+
 var errMalformedConfirmation = rpc.Errorf(rpc.Invalid, "the owner's confirmation is malformed")
 
 // ParseConfirmed splits the reply of Read into the command's reply, which aliases it, or else its refusal, and the confirmation.

@@ -58,10 +58,10 @@ func (e *execution) agesFrom() time.Time {
 
 // credentialSlack is how far the deadline clock may yet jump before a request's credential must be checked again.
 func (r *Router) credentialSlack(e *execution) (time.Duration, error) {
-	if !e.request.Expiry.Ends() {
+	if !e.envelope.Request.Expiry.Ends() {
 		return requestTimeout, nil
 	}
-	slack := e.request.Expiry.Slack(r.config.Endpoint.Clock())
+	slack := e.envelope.Request.Expiry.Slack(r.config.Endpoint.Clock())
 	if slack <= 0 {
 		return 0, partition.ErrCredentialLapsed
 	}

@@ -38,15 +38,17 @@ type clockFetch struct {
 	err  error
 }
 
-// readClock returns a recent reading, and the time now. It never fails with rpc.Unknown.
-func (r *Router) readClock(e *execution, route *route, l *link) (*reading, time.Time, error) {
-	c := &l.clock
-	if latest, now := c.latest.Load(), e.stay.Now(); latest != nil && now.Sub(latest.received) < maxClockAge {
-		if now.Sub(latest.received) > refreshClockAfter {
+// readClock returns a recent reading of the owner's clock. It never fails with rpc.Unknown.
+func (r *Router) readClock(e *execution) (*reading, error) {
+	l := e.route.link
+	if latest := l.clock.latest.Load(); latest != nil && e.now.Sub(latest.received) < maxClockAge {
+		if e.now.Sub(latest.received) > refreshClockAfter {
 			r.refreshClock(l)
 		}
-		return latest, now, nil
+		return latest, nil
 	}
+	e.stay.Leave()
+	defer e.readTime()
 	defer r.probeLinkIfSlow(l).Stop()
 	fetch, err := r.refreshClock(l), errTimedOut
 	select {
@@ -56,15 +58,15 @@ func (r *Router) readClock(e *execution, route *route, l *link) (*reading, time.
 		}
 	case <-fetch.way.abandoned:
 		err = errForwarded
-	case <-route.superseded:
+	case <-e.route.superseded:
 		err = errSuperseded
 	case <-e.expired:
 	case <-e.ctx.Done():
 	}
 	if err != nil {
-		return nil, time.Time{}, rpc.Errorf(rpc.Unavailable, "reading the owner's clock: %v", err)
+		return nil, rpc.Errorf(rpc.Unavailable, "reading the owner's clock: %v", err)
 	}
-	return c.latest.Load(), time.Now(), nil
+	return l.clock.latest.Load(), nil
 }
 
 // refreshClock asks for a new reading, unless one is coming by the link's present way.

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"strake/internal/loop"
@@ -25,31 +27,7 @@ type window struct {
 	shutBy error // The latest failure, while the owner does not serve the range.
 	shutAt time.Duration
 
-	stays stays // Of the requests that have a place or wait for one.
-}
-
-// stays lists requests that may be suspended on a loop, where no closed channel would wake them.
-type stays struct {
-	slots []loop.Stay
-	free  []int
-}
-
-func (s *stays) add(stay loop.Stay) (slot int) {
-	if last := len(s.free) - 1; last >= 0 {
-		slot, s.free = s.free[last], s.free[:last]
-		s.slots[slot] = stay
-		return slot
-	}
-	s.slots = append(s.slots, stay)
-	return len(s.slots) - 1
-}
-
-func (s *stays) remove(slot int) {
-	const maxIdleSlots = 256
-	s.slots[slot], s.free = loop.Stay{}, append(s.free, slot)
-	if len(s.free) == len(s.slots) && len(s.slots) > maxIdleSlots {
-		*s = stays{}
-	}
+	sweep sweep // Of the requests that wait for their turns or their answers.
 }
 
 // supersede ends a route, and wakes all its requests.
@@ -57,110 +35,97 @@ func (r *route) supersede() {
 	close(r.superseded)
 	for class := range r.windows {
 		if w := r.windows[class].Load(); w != nil {
-			w.mu.Lock()
-			for _, stay := range w.stays.slots {
-				stay.Resume()
-			}
-			w.mu.Unlock()
+			w.wakeThrough(math.MaxInt64)
 		}
 	}
 }
 
-// place is a request's part of a window. The zero place is none.
+func (w *window) wakeThrough(uptime time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sweep.wakeThrough(uptime)
+}
+
+// place is a request's part of a window.
 type place struct {
-	window *window
+	window *window // Nil if it has none.
 	claim  credit.Claim
-	slot   int // In the window's stays.
+
+	watched bool
+	slot    int // In the window's sweep.
 }
 
-// turn is a claim's Waiter.
-type turn struct {
-	over chan struct{} // Closed when the claim's wait is.
-	stay loop.Stay
-}
-
-func (r *route) window(class credit.Class) *window {
-	if r.windows[class].Load() == nil {
-		r.windows[class].CompareAndSwap(nil, &window{credit: credit.NewWindow(class)})
+func (r *Router) windowOf(route *route, class credit.Class) *window {
+	if route.windows[class].Load() == nil {
+		w := &window{credit: credit.NewWindow(class), sweep: sweep{started: r.started}}
+		w.sweep.task.Init(r.config.Endpoint.Loops(), loop.Work, loop.Func(func(now time.Time) { w.wakeThrough(now.Sub(r.started)) }))
+		route.windows[class].CompareAndSwap(nil, w)
 	}
-	return r.windows[class].Load()
+	return route.windows[class].Load()
 }
 
 func (r *Router) uptime() time.Duration { return time.Since(r.started) }
 
-// tryEnter gives a request a place on a route, if that needs no wait.
-func (r *Router) tryEnter(e *execution, route *route) bool {
-	w, now := route.window(e.command.Class(e.request.Size())), e.since(r.started)
-	e.watch.Enter(trace.Credit, now)
-	e.place.claim = e.request.Claim(e.began.Sub(r.started), e.deadline.Sub(r.started))
+// enter finds a request's route, and waits until it has a place there. It fails with errRouteChanged if the request should look again.
+func (r *Router) enter(e *execution) error {
+	request := &e.envelope.Request
+	e.route = r.table.Load().find(request.Key)
+	if e.tried == nil || e.tried.Addr == "" {
+		e.tried = e.route
+	}
+	w := r.windowOf(e.route, e.command.Class(request.Size()))
+	e.enterStage(trace.Credit)
+	e.place.claim = request.Claim(e.began.Sub(r.started), e.deadline.Sub(r.started))
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	if !e.counted {
 		e.counted = true
 		w.credit.Count(&e.place.claim)
 	}
-	if !w.credit.TryEnter(&e.place.claim, now) {
-		return false
+	admitted := w.credit.TryEnter(&e.place.claim, e.uptime)
+	w.mu.Unlock()
+	if !admitted {
+		return r.awaitTurn(e, w)
 	}
-	e.place.window, e.place.slot = w, w.stays.add(e.stay)
-	return true
+	e.place.window = w
+	return nil
 }
 
-// awaitRoute returns the route for a request, on which that then has a place.
-func (r *Router) awaitRoute(e *execution) (*route, error) {
-	for {
-		route := r.table.Load().find(e.request.Key)
-		if e.tried == nil || e.tried.Addr == "" {
-			e.tried = route
-		}
-		if err := r.enter(e, route); err != errRouteChanged {
-			return route, err
-		}
-	}
-}
-
-// enter waits until a request has a place on a route. It fails with errRouteChanged if the request should look for another.
-func (r *Router) enter(e *execution, route *route) error {
-	if r.tryEnter(e, route) {
-		return nil
-	}
+// awaitTurn is enter for a request that has found no room.
+func (r *Router) awaitTurn(e *execution, w *window) error {
 	defer r.held.Add(-1)
 	crowded := r.held.Add(1) > maxHeldRequests
-	w, claim, granted := route.window(e.command.Class(e.request.Size())), new(e.place.claim), make(chan struct{})
-	claim.Waiter = &turn{granted, e.stay}
+	c := r.callFor(e, lacksTurn)
+	defer r.release(c)
+	claim := &c.claim
+	*claim = e.place.claim
+	claim.Waiter = c
 	if e.inquires() { // Refusing it would leave the outcome of a write unknown.
 		claim.Deadline, claim.Key, crowded = claim.Deadline+requestTimeout, ^claim.Key, false
 	}
 	w.mu.Lock()
-	slot := w.stays.add(e.stay)
-	e.enterStage(w.waitStage(), r.started)
-	defer e.enterStage(trace.Credit, r.started)
+	w.sweep.watch(e, c)
+	e.enterStage(w.waitStage())
+	defer e.enterStage(trace.Credit)
 	verdict := w.credit.Enter(claim, crowded, r.uptime())
 	w.wakeAndUnlock(r.uptime())
 	if verdict == credit.Queued {
-		loop.AwaitUnless(e.stay, granted, route.superseded, e.stay.Now().Add(quickAnswer))
-	}
-	if verdict == credit.Queued && !wait.Closed(granted) {
-		select {
-		case <-granted:
-		case <-route.superseded:
-		case <-e.expired:
-		case <-e.ctx.Done():
-		}
+		c.awaitBriefly(e)
+		c.awaitUntilOver(e, lacksTurn, e.route.superseded)
 	}
 
 	w.mu.Lock()
 	defer w.wakeAndUnlock(r.uptime())
-	if claim.IsAdmitted() && !route.isSuperseded() && !e.isOver() {
-		e.place = place{w, *claim, slot}
+	w.sweep.forget(e)
+	c.state.Store(0) // Its claim will not be in the queue once the lock is free.
+	if claim.IsAdmitted() && !e.route.isSuperseded() && !e.isOver() {
+		e.place.window, e.place.claim = w, *claim
 		return nil
 	}
-	w.stays.remove(slot)
 	if claim.IsAdmitted() || claim.IsWaiting() {
 		w.credit.Leave(claim, false, r.uptime())
 	}
 	switch {
-	case route.isSuperseded() && !e.isOver():
+	case e.route.isSuperseded() && !e.isOver():
 		return errRouteChanged
 	case verdict == credit.Refused:
 	case w.shutBy != nil:
@@ -182,66 +147,83 @@ func (w *window) waitStage() trace.Stage {
 
 func (w *window) wakeAndUnlock(now time.Duration) {
 	for c := w.credit.Next(now); c != nil; c = w.credit.Next(now) {
-		t := c.Waiter.(*turn)
-		close(t.over)
-		t.stay.Resume()
+		c.Waiter.(*call).got(lacksTurn)
 	}
 	w.mu.Unlock()
 }
 
-// leave gives up a request's place, if it has one. Served says that the owner has run it.
-func (r *Router) leave(e *execution, served bool) {
-	w := e.place.window
-	if w == nil {
-		return
-	}
-	e.place.window = nil
-	now := e.since(r.started)
-	w.mu.Lock()
-	w.stays.remove(e.place.slot)
-	w.credit.Leave(&e.place.claim, served, now)
-	w.wakeAndUnlock(now)
-}
-
 // mustAsk reports whether a request has to ask for its turn before its body is sent.
-func (r *Router) mustAsk(e *execution) bool {
+func (e *execution) mustAsk() bool {
 	if e.place.claim.Size <= credit.SmallBytes {
 		return false
 	}
 	w := e.place.window
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.credit.MustAsk(&e.place.claim, r.uptime())
+	return w.credit.MustAsk(&e.place.claim, e.uptime)
 }
 
-// demand is what a request tells the owner of its window.
-func (r *Router) demand(e *execution, now time.Duration) credit.Demand {
+// depart comes just before a call is sent, and returns what that tells the owner of its window.
+func (e *execution) depart(c *call, router uint32) credit.Demand {
 	w := e.place.window
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.credit.Report(&e.place.claim, r.id, now)
+	w.sweep.watch(e, c)
+	return w.credit.Report(&e.place.claim, router, e.uptime)
 }
 
-// hear sizes a request's window by an answer. It reports whether that has shut the window.
-func (r *Router) hear(e *execution, way *way, o outcome) (shut bool) {
-	w, now, code := e.place.window, e.since(r.started), rpc.CodeOf(o.err)
-	e.watch.Enter(trace.Log, now) // A read may have yet to hear its stamps.
+// hear sizes a request's window by an answer.
+func (e *execution) hear(way *way, o *outcome) {
+	w := e.place.window
+	w.mu.Lock()
+	defer w.wakeAndUnlock(e.uptime)
+	e.hearLocked(way, o)
+}
+
+// hearAndLeave is hear and then leave, but a request whose answer has shut the window keeps its place.
+func (e *execution) hearAndLeave(way *way, o *outcome) {
+	w := e.place.window
+	w.mu.Lock()
+	defer w.wakeAndUnlock(e.uptime)
+	if shut := e.hearLocked(way, o); !shut {
+		e.leaveLocked(o.err == nil || rpc.CodeOf(o.err) == rpc.Refused)
+	}
+}
+
+func (e *execution) hearLocked(way *way, o *outcome) (shut bool) {
+	w, cameAt, code := e.place.window, cmp.Or(o.cameAt, e.uptime), rpc.CodeOf(o.err)
+	w.sweep.forget(e)
+	e.watch.Enter(trace.Log, cameAt) // Since then a read has waited for its stamps.
 	e.watch.Explain(trace.Network, o.timing)
 	shut = o.grant == 0 && code != rpc.Expired && mayResend(e.command.Effect, code)
-	w.mu.Lock()
-	defer w.wakeAndUnlock(now)
 	switch {
 	case o.grant != 0:
 		w.shutBy = nil
-		w.credit.Hear(o.grant, way.via == nil && !way.to.Local(), now)
+		w.credit.Hear(o.grant, way.via == nil && !way.to.Local(), cameAt)
 	case shut:
 		if w.shutBy == nil {
-			w.shutAt = now
+			w.shutAt = cameAt
 		}
 		w.shutBy = o.err
-		w.credit.Shut(now)
+		w.credit.Shut(cameAt)
 	}
 	return shut
+}
+
+// leave gives up the place of a request that has not been served, if it has one.
+func (e *execution) leave() {
+	if w := e.place.window; w != nil {
+		w.mu.Lock()
+		e.leaveLocked(false)
+		w.wakeAndUnlock(e.uptime)
+	}
+}
+
+func (e *execution) leaveLocked(served bool) {
+	w := e.place.window
+	w.sweep.forget(e)
+	w.credit.Leave(&e.place.claim, served, e.uptime)
+	e.place.window = nil
 }
 
 // pollPause is how long a request keeps its place in a shut window, so that the route is tried no more often than that.

@@ -18,23 +18,28 @@ const unseenPause = limits.PauseMargin
 
 var errAbandoned = rpc.Errorf(rpc.Expired, "the client has hung up, or its request arrived too long ago")
 
-// execution is one call of Execute.
+// execution is one call of Execute, or the inquiry about one of its attempts.
 type execution struct {
+	ctx      context.Context
+	stay     loop.Stay
+	command  *partition.Command
+	envelope partition.Envelope // It has the request, and the rest is of the latest attempt.
+	caller   partition.Caller   // Nil for a read, and for a write that no client is waiting for.
+
+	route   *route // Of the latest attempt.
 	place   place
 	counted bool // It has been added to the demand on some route.
 
-	ctx     context.Context
-	stay    loop.Stay
-	command *partition.Command
-	request partition.Request
-	caller  partition.Caller // Nil for a read, and for a write that no client is waiting for.
-
 	ownerConfirms bool // It is a read whose stamps have failed it once.
+	doubted       bool // An attempt went unanswered, and may still be on its way out.
+
+	// now is the time at which its latest wait ended, and uptime is that counted from started, which is when the router did.
+	now, started time.Time
+	uptime       time.Duration
 
 	began    time.Time
 	deadline time.Time       // The earlier of the router's own and that of ctx.
 	expired  <-chan struct{} // Closed at the router's own.
-	doubted  bool            // An attempt went unanswered, and may still be on its way out.
 
 	watch trace.Stopwatch // On the router's uptime.
 	tried *route          // The first that had an owner, since after a failover that is where the time went.
@@ -43,9 +48,10 @@ type execution struct {
 // begin completes an execution that has its context, its command and its request.
 func (r *Router) begin(e *execution) {
 	ctx := e.ctx
-	e.stay = loop.StayOf(ctx)
-	e.began = e.stay.Now()
-	e.watch.Start(trace.Client, e.began.Sub(r.started))
+	e.stay, e.started, e.envelope.Op = loop.StayOf(ctx), r.started, e.command.Op
+	e.readTime()
+	e.began = e.now
+	e.watch.Start(trace.Client, e.uptime)
 	limit := r.deadlines.From(e.began)
 	e.expired = limit.Done()
 	e.deadline, _ = limit.Deadline()
@@ -57,22 +63,23 @@ func (r *Router) begin(e *execution) {
 	}
 }
 
-// since is time.Since, without another reading of the clock if the request is on a loop.
-func (e *execution) since(t time.Time) time.Duration { return e.stay.Now().Sub(t) }
-
-func (e *execution) timeLeft() time.Duration { return e.deadline.Sub(e.stay.Now()) }
-
-// enterStage says what the request spends its time on from now on. Started is when the router did.
-func (e *execution) enterStage(stage trace.Stage, started time.Time) {
-	e.watch.Enter(stage, e.since(started))
+// readTime follows each wait. On a loop it reads no clock.
+func (e *execution) readTime() {
+	e.now = e.stay.Now()
+	e.uptime = e.now.Sub(e.started)
 }
 
+func (e *execution) timeLeft() time.Duration { return e.deadline.Sub(e.now) }
+
+// enterStage says what the request spends its time on from now on.
+func (e *execution) enterStage(stage trace.Stage) { e.watch.Enter(stage, e.uptime) }
+
 // report tells the client's request where the time went.
-func (e *execution) report(started time.Time) {
+func (e *execution) report() {
 	if e.tried == nil {
-		e.request.Trace.AddCommand(&e.watch, e.since(started), "", 0)
+		e.envelope.Request.Trace.AddCommand(&e.watch, e.uptime, "", 0)
 	} else {
-		e.request.Trace.AddCommand(&e.watch, e.since(started), e.tried.Addr, uint64(e.tried.Assignment.Range))
+		e.envelope.Request.Trace.AddCommand(&e.watch, e.uptime, e.tried.Addr, uint64(e.tried.Assignment.Range))
 	}
 }
 
@@ -92,25 +99,25 @@ func (e *execution) callerLeaving() <-chan struct{} {
 	return e.caller.Leaving()
 }
 
-// envelope prepares an attempt, and returns the time after which it has certainly taken its place or never will.
-func (r *Router) envelope(e *execution, route *route, l *link) (envelope partition.Envelope, deadAt time.Time, err error) {
-	envelope = partition.Envelope{Assignment: route.Assignment, Op: e.command.Op, Request: e.request}
+// setLife says in the envelope how long an attempt lives. It returns the time after which that has certainly taken its place or never will.
+func (r *Router) setLife(e *execution) (deadAt time.Time, err error) {
 	if !e.writes() {
-		envelope.Attempt.Timeout = e.timeLeft()
-		return envelope, e.deadline, nil
+		e.envelope.Attempt.Timeout = e.timeLeft()
+		return e.deadline, nil
 	}
-	reading, now, err := r.readClock(e, route, l)
+	reading, err := r.readClock(e)
 	if err != nil {
-		return envelope, deadAt, err
+		return deadAt, err
 	}
+	now := e.now
 	deadline, err := e.attemptDeadline(now, r.missedBy(e), reading.margin)
 	if err != nil {
-		return envelope, deadAt, err
+		return deadAt, err
 	}
 	slack, err := r.credentialSlack(e)
 	life := min(deadline.Sub(now), slack)
-	envelope.Attempt = reading.Attempt(now.Sub(reading.received), life)
-	return envelope, now.Add(life + reading.margin), err
+	e.envelope.Attempt = reading.Attempt(now.Sub(reading.received), life)
+	return now.Add(life + reading.margin), err
 }
 
 // attemptDeadline is for an attempt at a write. The caller is asked after now was taken, so however
@@ -122,7 +129,7 @@ func (r *Router) envelope(e *execution, route *route, l *link) (envelope partiti
 func (e *execution) attemptDeadline(now time.Time, missed, margin time.Duration) (time.Time, error) {
 	deadline := e.deadline.Add(-missed)
 	if e.caller != nil {
-		deadline = earlier(e.endOfLife().Add(-missed-margin), now.Add(partition.TransferTime(len(e.request.Body))+now.Sub(e.began)))
+		deadline = earlier(e.endOfLife().Add(-missed-margin), now.Add(partition.TransferTime(len(e.envelope.Request.Body))+now.Sub(e.began)))
 	}
 	if !now.Before(deadline) || e.caller != nil && e.caller.Left() {
 		return deadline, errAbandoned

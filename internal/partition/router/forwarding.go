@@ -59,7 +59,8 @@ func (w *way) send(method rpc.Method, room int, head, body []byte, done rpc.Done
 	}
 }
 
-func (r *Router) linkTo(peer *rpc.Peer) *link {
+func (r *Router) linkTo(addr string) *link {
+	peer := r.config.Endpoint.Peer(addr)
 	l, ok := r.links.Load(peer)
 	if !ok {
 		fresh := &link{peer: peer}

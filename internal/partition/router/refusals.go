@@ -23,8 +23,8 @@ func (s *shedding) note(now time.Time) time.Duration {
 	return max(0, time.Duration(now.UnixNano()-s.since.Load()))
 }
 
-func (r *Router) holdRefusal(e *execution, route *route, refusal error) {
-	r.leave(e, false)
-	longest := min(route.shedding.note(time.Now())/2, maxShedPause)
-	_ = r.hold(e, route, longest-rand.N(longest/2+1), refusal) // However that ends, the answer is the same.
+func (r *Router) holdRefusal(e *execution, refusal error) {
+	e.leave()
+	longest := min(e.route.shedding.note(time.Now())/2, maxShedPause)
+	_ = r.hold(e, longest-rand.N(longest/2+1), refusal) // However that ends, the answer is the same.
 }

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"time"
-
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wire"
@@ -11,29 +9,29 @@ import (
 // reserve waits for a large request's turn at its owner. Hundreds of routers that sent such bodies
 // unasked would fill the owner's link, and the appends that were to make
 // room would wait behind them. It applies nothing, so it never fails with rpc.Unknown.
-func (r *Router) reserve(e *execution, route *route, l *link) (partition.Reservation, error) {
-	envelope, _, err := r.envelope(e, route, l)
-	if err != nil {
+func (r *Router) reserve(e *execution) (partition.Reservation, error) {
+	if _, err := r.setLife(e); err != nil {
 		return 0, err
 	}
-	c, w, sentAt := r.callFor(e), l.way.Load(), e.since(r.started)
-	envelope.Request.Args, envelope.Demand = nil, r.demand(e, sentAt)
-	c.head = wire.AppendInt(wire.AppendUint(c.head[:0], uint64(e.request.Size())), int64(time.Until(e.deadline)))
-	c.head = envelope.AppendHead(c.head)
+	l, ask := e.route.link, e.envelope
+	c, w := r.callFor(e, lacksAnswer), l.way.Load()
+	ask.Request.Args, ask.Demand = nil, e.depart(c, r.id)
+	c.head = wire.AppendInt(wire.AppendUint(c.head[:0], uint64(e.envelope.Request.Size())), int64(e.timeLeft()))
+	c.head = ask.AppendHead(c.head)
 	w.send(partition.Reserve, 0, c.head, nil, c.done)
-	o, answered := r.await(c, e, route, l, w, r.uptime())
-	if !answered {
+	o, answered := r.await(c, e, w)
+	if answered {
+		r.release(c)
+	} else {
 		go cancelWhenGranted(l, c)
-	} else if c.stopNudger() {
-		r.calls.Put(c)
 	}
-	r.hear(e, w, o)
+	e.hear(w, &o)
 	switch rpc.CodeOf(o.err) {
 	case rpc.Unreachable:
-		r.doubt(route)
+		r.doubt(e.route)
 		r.probeLink(l)
 	case rpc.Expired:
-		r.refreshClock(l) // As in attempt.
+		r.refreshClock(l) // As in afterFailure.
 	case rpc.Unknown:
 		return 0, rpc.Errorf(rpc.Unavailable, "%v", o.err)
 	}
@@ -46,7 +44,12 @@ func reservationIn(o outcome) partition.Reservation {
 }
 
 // cancelWhenGranted is for a request that has left while it waited for its turn. The owner answers by the request's deadline.
-func cancelWhenGranted(l *link, c *call) { cancel(l, reservationIn(<-c.answered)) }
+func cancelWhenGranted(l *link, c *call) {
+	for c.lacks(lacksAnswer) {
+		<-c.woken
+	}
+	cancel(l, reservationIn(c.outcome))
+}
 
 // cancel frees a reservation that will not be used. If this is lost, the reservation expires.
 func cancel(l *link, id partition.Reservation) {

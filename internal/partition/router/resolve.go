@@ -8,6 +8,7 @@ import (
 	"strake/internal/limits"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // answerGrace is how long an attempt's own answer is still awaited when the range has forgotten it.
@@ -22,9 +23,9 @@ var (
 // inDoubt is an attempt at a write that has not been answered, and may never be.
 type inDoubt struct {
 	partition.InDoubtWrite
-	deadAt   time.Time      // As Router.envelope gave it.
-	answered <-chan outcome // Where its answer may yet come. Nil if it has failed.
-	cause    error
+	deadAt time.Time // As setLife gave it.
+	call   *call     // Where its answer may yet come. Nil if it has failed.
+	cause  error
 }
 
 // giveUpAt is when to report an unknown outcome, after an inquiry that ended in err.
@@ -32,7 +33,7 @@ func (d *inDoubt) giveUpAt(err error, limit time.Time) time.Time {
 	switch {
 	case err != errForgotten: // Nobody has shut the attempt out.
 		return earlier(d.deadAt, limit)
-	case d.answered != nil:
+	case d.call != nil:
 		return earlier(time.Now().Add(answerGrace), limit)
 	}
 	return time.Now()
@@ -42,22 +43,31 @@ func (d *inDoubt) giveUpAt(err error, limit time.Time) time.Time {
 // key now. Failing that, it returns only once the attempt can no longer take a place in a log, since
 // the client will take the failure as leave to write again.
 func (r *Router) settle(e *execution, d inDoubt) outcome {
+	e.stay.Leave()
 	e.doubted = true
 	r.doubted.Add(1)
 	ctx, stop := context.WithCancel(e.ctx)
 	defer stop()
 	inquiry := &execution{
-		ctx: ctx, command: partition.Resolve, request: partition.Request{Key: bytes.Clone(e.request.Key), Args: d.Encode()},
-		began: e.began, deadline: e.deadline, expired: e.expired, counted: true,
+		ctx: ctx, command: partition.Resolve, started: e.started, began: e.began, deadline: e.deadline, expired: e.expired, counted: true,
+		envelope: partition.Envelope{Op: partition.Resolve.Op, Request: partition.Request{Key: bytes.Clone(e.envelope.Request.Key), Args: d.Encode()}},
 	}
 	resolved := make(chan outcome, 1)
 	go func() { resolved <- r.inquire(inquiry, d.Assignment) }()
 
 	var lapsed <-chan time.Time
+	var woken wait.Signal
+	if d.call != nil {
+		woken = d.call.woken
+	}
 	for {
 		var o outcome
 		select {
-		case o = <-d.answered:
+		case <-woken:
+			if d.call.lacks(lacksAnswer) {
+				continue
+			}
+			o = d.call.outcome
 		case o = <-resolved:
 			lapsed = time.After(time.Until(d.giveUpAt(o.err, e.deadline)))
 		case <-lapsed:
@@ -73,25 +83,18 @@ func (r *Router) settle(e *execution, d inDoubt) outcome {
 // inquire asks until it has a verdict or the time is up, and returns what the attempt would have.
 // It is as old as its write, so it waits for credit ahead of all that came later.
 func (r *Router) inquire(inquiry *execution, sentTo partition.Assignment) outcome {
-	for failures := 0; !inquiry.isOver(); {
-		route, err := r.awaitRoute(inquiry)
-		if err != nil {
-			break
-		}
-		answer, err := r.attempt(inquiry, route)
-		if err == nil {
-			o := outcomeOf(answer)
-			if o.err == nil && route.Assignment != sentTo && r.mayHaveStartedStaleTimers(inquiry) {
-				return outcome{err: errForgotten}
-			}
-			return o
-		}
-		failures, err = r.awaitResend(inquiry, route, failures, err)
-		if err != nil {
-			break
-		}
+	if inquiry.isOver() {
+		return outcome{err: errTimedOut}
 	}
-	return outcome{err: errTimedOut}
+	answer, err := r.serve(inquiry)
+	if err != nil {
+		return outcome{err: errTimedOut}
+	}
+	o, route := outcomeOf(answer), inquiry.route
+	if o.err == nil && route.Assignment != sentTo && r.mayHaveStartedStaleTimers(inquiry) {
+		return outcome{err: errForgotten}
+	}
+	return o
 }
 
 // mayHaveStartedStaleTimers reports whether a pause has come to light since a write began. Its owner may have shared the

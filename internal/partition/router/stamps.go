@@ -1,7 +1,7 @@
 package router
 
 import (
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/buffer"
@@ -38,11 +38,8 @@ func (n *replicaNode) update(change func(*stamps.Node)) {
 	change(&n.standing)
 }
 
-// canRelyOn reports whether a read should ask all the group's nodes. It probes those that are due. The group may be nil.
+// canRelyOn reports whether a read should ask all the group's nodes. It probes those that are due.
 func (r *Router) canRelyOn(g *replicaGroup, now time.Duration) bool {
-	if g == nil {
-		return false
-	}
 	all := true
 	for _, node := range g.nodes {
 		var plan stamps.Plan
@@ -78,141 +75,140 @@ func (r *Router) learnReplicas(route *route, nodes []rpc.Node) {
 	r.canRelyOn(g, time.Since(r.started)) // So that the next read can.
 }
 
-// stampFetch is the part of a call that gathers its stamps.
-type stampFetch struct {
+// stampRound asks a group's nodes once for all the reads of a pass. It has the one timer for their stamps.
+type stampRound struct {
+	task    loop.Task
+	group   *replicaGroup
 	started time.Time // The router's. Times are counted from it.
-	dones   [stream.Replicas]rpc.Done
-	decided wait.Signal // Every stamp has come, or one has failed.
-	timer   *time.Timer
 
-	mu      wait.SpinMutex
-	read    stamps.Read
-	waiting [stream.Replicas]*replicaNode // Nil once it has answered.
-	late    bool
-	waiter  loop.Stay // The read's, once it has its owner's answer.
+	// closed is set before the first call leaves. No read may join afterwards, since a stamp from before it began proves nothing.
+	closed atomic.Bool
+
+	mu         wait.SpinMutex
+	read       stamps.Read
+	answered   [stream.Replicas]bool
+	late       bool
+	heardOwner bool
+	kept       []*call // They have their owners' answers.
 }
 
-func (f *stampFetch) init(started time.Time) {
-	f.started, f.decided = started, wait.NewSignal()
-	for i := range f.dones {
-		f.dones[i] = func(reply rpc.Reply, _ error) { f.stamped(i, stamps.Parse(reply.Body), reply.Clock) }
+// joinRound returns nil if the owner is to confirm the read.
+func (r *Router) joinRound(e *execution) *stampRound {
+	g := e.route.replicas.Load()
+	if g == nil || e.ownerConfirms {
+		return nil
 	}
+	latest := &r.rounds[uint64(g.name)%uint64(len(r.rounds))]
+	if s := latest.Load(); s != nil && s.group.name == g.name && !s.closed.Load() {
+		return s
+	}
+	if !r.canRelyOn(g, e.uptime) {
+		return nil
+	}
+	s := &stampRound{group: g, started: r.started, read: stamps.Begin(len(g.nodes), e.uptime)}
+	s.task.Init(r.config.Endpoint.Loops(), loop.Commit, s)
+	latest.Store(s)
+	s.task.Wake()
+	return s
 }
 
-// begin asks the group's nodes. The group may be nil.
-func (f *stampFetch) begin(g *replicaGroup, now time.Duration) {
-	var nodes []*replicaNode
-	if g != nil {
-		nodes = g.nodes
+// asked is zero for a nil round.
+func (s *stampRound) asked() stamps.Group {
+	if s == nil {
+		return 0
 	}
-	f.read, f.late, f.waiter = stamps.Begin(len(nodes), now), false, loop.Stay{}
-	f.decided.Clear()
-	copy(f.waiting[:], nodes)
-	for i, n := range nodes {
-		n.peer.SendShared(stream.ReadStamp, f.dones[i])
-	}
+	return s.group.name
 }
 
-func (f *stampFetch) stamped(i int, stamp stamps.Stamp, clock time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	node, now := f.waiting[i], time.Since(f.started)
-	f.waiting[i] = nil
-	f.read.Stamped(stamp, clock)
+// Run implements loop.Runner. It first asks the nodes, and later looks whether they are late.
+func (s *stampRound) Run(now time.Time) {
+	if !s.closed.Swap(true) {
+		for i, n := range s.group.nodes {
+			n.peer.SendShared(stream.ReadStamp, func(reply rpc.Reply, _ error) { s.stamped(i, stamps.Parse(reply.Body), reply.Clock) })
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reviewLocked(now.Sub(s.started))
+}
+
+func (s *stampRound) stamped(i int, stamp stamps.Stamp, clock time.Duration) {
+	node, now := s.group.nodes[i], time.Since(s.started)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answered[i] = true
+	s.read.Stamped(stamp, clock)
 	if !node.peer.Local() {
-		f.read.Heard(now)
+		s.read.Heard(now)
 	}
-	if f.late || stamp == 0 {
+	if s.late || stamp == 0 {
 		node.update(func(n *stamps.Node) { n.Answered(stamp == 0, now) })
 	}
-	if f.read.Complete() || stamp == 0 {
-		f.decided.Notify()
-		f.waiter.Resume()
-	}
+	s.reviewLocked(now)
 }
 
-// isIdle reports whether no stamp is still to come, so that the fetch may be used again.
-func (f *stampFetch) isIdle() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.read.Complete()
+// keeps takes a call whose answer has just come, unless all the stamps are here. It gets lacksStamps once they are, or are late.
+func (s *stampRound) keeps(c *call) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.read.Complete() {
+		return false
+	}
+	now := time.Since(s.started)
+	if c.remoteOwner && !s.heardOwner { // Later answers must not prolong the wait of the first.
+		s.heardOwner = true
+		s.read.Heard(now)
+	}
+	c.outcome.cameAt, s.kept = now, append(s.kept, c)
+	s.reviewLocked(now)
+	return true
 }
 
-// confirms reports whether the stamps bear an owner out. It waits for those that are not yet late, until the request's deadline.
-func (f *stampFetch) confirms(e *execution, c partition.Confirmation, owner *rpc.Peer) bool {
-	stay := e.stay
-	for heard := !owner.Local(); ; heard = false {
-		outcome, timeout := f.decide(stay, c, heard)
-		if outcome != stamps.Wait {
-			return outcome == stamps.Accept
-		}
-		timeout = min(timeout, e.timeLeft())
-		if timeout <= 0 {
-			return false
-		}
-		if stay.OnLoop() {
-			loop.Await(stay, f.decided, stay.Now().Add(timeout))
-			continue
-		}
-		if f.timer == nil {
-			f.timer = time.NewTimer(timeout)
-		} else {
-			f.timer.Reset(timeout)
-		}
-		select {
-		case <-f.decided:
-			f.timer.Stop()
-		case <-f.timer.C:
+// reviewLocked lets the calls go that it keeps, or else sets the timer for them.
+func (s *stampRound) reviewLocked(now time.Duration) {
+	if len(s.kept) == 0 {
+		return
+	}
+	switch s.read.Decide(0, 0, now) { // Neither of these outcomes depends on an owner's proof.
+	case stamps.Wait:
+		s.task.WakeBy(s.started.Add(s.read.NextLook(now)))
+		return
+	case stamps.Late:
+		s.late = true
+		for i, node := range s.group.nodes {
+			if !s.answered[i] {
+				node.update(func(n *stamps.Node) { n.Late(now) })
+			}
 		}
 	}
+	s.task.StopTimer()
+	for _, c := range s.kept {
+		c.got(lacksStamps)
+	}
+	s.kept = nil
 }
 
-// decide also says how long to wait before it is asked again.
-func (f *stampFetch) decide(stay loop.Stay, c partition.Confirmation, heardOwner bool) (stamps.Outcome, time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	now := stay.Now().Sub(f.started)
-	f.waiter = stay
-	if heardOwner {
-		f.read.Heard(now)
+// confirms reports whether the stamps that have come bear an owner out. A nil round has none.
+func (s *stampRound) confirms(c partition.Confirmation, now time.Duration) bool {
+	if s == nil {
+		return false
 	}
-	outcome := f.read.Decide(c.Proof, c.RanAt, now)
-	if outcome == stamps.Late {
-		f.late = true
-		for _, node := range slices.DeleteFunc(slices.Clone(f.waiting[:]), func(n *replicaNode) bool { return n == nil }) {
-			node.update(func(n *stamps.Node) { n.Late(now) })
-		}
-	}
-	return outcome, f.read.NextLook(now) - now
-}
-
-// sendRead is way.send for a read by stamps. It asks the route's replicas too, unless the owner is to confirm the read.
-func (r *Router) sendRead(c *call, e *execution, route *route, w *way, envelope *partition.Envelope) {
-	g, asked, now := route.replicas.Load(), stamps.Group(0), e.since(r.started)
-	if !e.ownerConfirms && r.canRelyOn(g, now) {
-		asked = g.name
-	} else {
-		g = nil
-	}
-	method := partition.Read
-	if e.command.Bulk {
-		method = partition.ReadBulk
-	}
-	c.head = envelope.AppendHead(partition.AppendGroup(c.head[:0], asked))
-	c.stamps.begin(g, now)
-	w.send(method, e.request.ReplyLimit, c.head, e.request.Body, c.done)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.read.Decide(c.Proof, c.RanAt, now) == stamps.Accept
 }
 
 // confirmRead turns the reply of partition.Read into that of its command, or else into errUnconfirmed.
-func (r *Router) confirmRead(c *call, e *execution, route *route, body []byte) outcome {
+func (r *Router) confirmRead(c *call, e *execution, body []byte) outcome {
+	c.awaitUntilOver(e, lacksStamps, nil)
 	reply, refusal, confirmation, err := partition.ParseConfirmed(body)
 	switch {
 	case err != nil:
 		return outcome{err: err}
 	case confirmation.Proof == 0:
 		r.ownerConfirmed.Add(1)
-		r.learnReplicas(route, confirmation.Replicas)
-	case !c.stamps.confirms(e, confirmation, route.peer):
+		r.learnReplicas(e.route, confirmation.Replicas)
+	case !c.round.confirms(confirmation, e.uptime):
 		buffer.Put(body)
 		return outcome{err: errUnconfirmed}
 	}
