@@ -1,0 +1,37 @@
+package server
+
+import (
+	"strake/internal/base"
+	"strake/internal/partition"
+)
+
+// This file has what recoveries, second sites, discards and outboxes add to a commit. A plain write passes through it untouched.
+
+// checkPreconditionsLocked fails a write if something that its command went by has changed since. Its router sends it again.
+func (p *commitPipeline) checkPreconditionsLocked(j *job, e *effects) error {
+	switch {
+	case p.versions.crossesBaseLocked(&j.request, e.base):
+		return errBaseRaised
+	case e.standings != p.versions.standings.Load():
+		return errStandingChanged
+	case p.discards.hide(e.record.batch):
+		p.flushWanted.Notify()
+		return errBeneathDiscard
+	}
+	return nil
+}
+
+// emission is an outbox entry that has no stamp yet.
+type emission struct {
+	boundary []byte
+	channel  partition.Channel
+	row      []byte // As it is stored.
+}
+
+// dateEntriesLocked adds a command's outbox entries to its record. Commands do not commit in the order of their own times, so each entry takes one here.
+func (p *commitPipeline) dateEntriesLocked(e *effects) {
+	for _, m := range e.emitted {
+		e.record.at, e.record.touchesOutbox = p.clock.forWrite(p.clock.cluster.uptime()), true
+		e.record.batch.Put(partition.AppendEntryRow(m.boundary, m.channel, base.Ticks(e.record.at.timestamp())), m.row)
+	}
+}
