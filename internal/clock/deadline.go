@@ -78,6 +78,11 @@ func NewDeadline(source Source) *Deadline {
 // Now reads the clock.
 func (c *Deadline) Now() time.Duration { return c.source.Monotonic() + c.Jumped() }
 
+// Glance is Now without the look for a suspension, which costs most of that. It is behind by any that has yet to be counted.
+func (c *Deadline) Glance() time.Duration {
+	return c.source.Monotonic() + time.Duration(c.jumped.Load())
+}
+
 // Monotonic reads the machine's monotonic clock alone.
 func (c *Deadline) Monotonic() time.Duration { return c.source.Monotonic() }
 
@@ -131,13 +136,13 @@ func (c *Deadline) Observe(heard time.Duration) time.Duration {
 		heard = e.translate(heard, c.Now())
 	}
 	// Most readings are not ahead even if a suspension is left out, which spares asking about one.
-	if heard <= c.source.Monotonic()+time.Duration(c.jumped.Load())+MinJump {
+	if heard <= c.Glance()+MinJump {
 		return 0
 	}
 	c.Jumped() // The reading may show a suspension, which must not count twice.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	behind := heard - c.source.Monotonic() - time.Duration(c.jumped.Load())
+	behind := heard - c.Glance()
 	if behind <= MinJump {
 		return 0
 	}

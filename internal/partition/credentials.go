@@ -2,6 +2,7 @@ package partition
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"strake/internal/rpc"
@@ -42,7 +43,13 @@ func (g Guard) appendTo(b []byte) []byte {
 	return wire.AppendUint(wire.AppendBytes(b, g.Scope), g.Version)
 }
 
-func readGuard(r *wire.Reader) Guard { return Guard{r.Text(), r.Uint()} }
+// read keeps the guard's scope if that is the one that it reads.
+func (g *Guard) read(r *wire.Reader) {
+	if scope := r.Bytes(); string(scope) != g.Scope {
+		g.Scope = string(scope)
+	}
+	g.Version = r.Uint()
+}
 
 func appendCredentials(b []byte, credentials []Guard) []byte {
 	b = wire.AppendUint(b, uint64(len(credentials)))
@@ -52,14 +59,14 @@ func appendCredentials(b []byte, credentials []Guard) []byte {
 	return b
 }
 
-func readCredentials(r *wire.Reader) ([]Guard, error) {
+func readCredentials(r *wire.Reader, room []Guard) ([]Guard, error) {
 	count := r.Uint()
 	if count > MaxCredentials {
 		return nil, wire.ErrMalformed
 	}
-	credentials := make([]Guard, count)
+	credentials := slices.Grow(room, int(count))[:count]
 	for i := range credentials {
-		credentials[i] = readGuard(r)
+		credentials[i].read(r)
 	}
 	return credentials, nil
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"encoding/hex"
 	"math/rand/v2"
 	"reflect"
@@ -56,6 +57,25 @@ func TestACredentialMustReachItsMinimumVersionAndTheLeast(t *testing.T) {
 		scope, stale := StaleScope(request.CheckCredentials(func(scope string) uint64 { return map[string]uint64{"keys": 5}[scope] }, tc.least))
 		if stale != tc.stale || stale && scope != tc.credential.Scope {
 			t.Errorf("%s: got %q, %t", name, scope, stale)
+		}
+	}
+}
+
+func TestAnEnvelopeKeepsNothingOfTheRequestBefore(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	guard := func() Guard { return Guard{[]string{"", "a", "b"}[random.IntN(3)], random.Uint64N(3)} }
+	var reused Envelope
+	for range 1000 {
+		sent := Envelope{Reservation: Reservation(random.IntN(2)), Request: Request{Guard: guard(), Anonymous: random.IntN(2) == 0}}
+		sent.Demand.Router = random.Uint32N(2)
+		for range random.IntN(4) {
+			sent.Request.Credentials = append(sent.Request.Credentials, guard())
+		}
+		head := sent.AppendHead(nil)
+		if random.IntN(4) == 0 {
+			_ = reused.Parse(head[:random.IntN(len(head))]) // It fails halfway.
+		} else if err := reused.Parse(head); err != nil || !bytes.Equal(reused.AppendHead(nil), head) {
+			t.Fatalf("%+v came as %+v, %v", sent, reused, err)
 		}
 	}
 }

@@ -85,28 +85,30 @@ func (e *Envelope) AppendHead(b []byte) []byte {
 }
 
 // ParseEnvelope decodes a request, which aliases body.
-func ParseEnvelope(body []byte) (Envelope, error) {
+func ParseEnvelope(body []byte) (e Envelope, err error) {
+	err = e.Parse(body)
+	return e, err
+}
+
+// Parse is ParseEnvelope into an envelope that may have an earlier request. It overwrites
+// the list of that one's credentials, and allocates nothing if it has the same scopes.
+func (e *Envelope) Parse(body []byte) (err error) {
 	r := wire.NewReader(body)
-	e := Envelope{
-		Assignment:  Assignment{RangeID(r.Uint()), stream.Epoch(r.Uint())},
-		Op:          Op(r.Byte()),
-		Attempt:     readAttempt(&r),
-		Reservation: Reservation(r.Uint()),
-	}
+	e.Assignment, e.Op = Assignment{RangeID(r.Uint()), stream.Epoch(r.Uint())}, Op(r.Byte())
+	e.Attempt, e.Reservation, e.Demand = readAttempt(&r), Reservation(r.Uint()), credit.Demand{}
 	flags := r.Byte()
-	e.Request = Request{Anonymous: flags&flagAnonymous != 0, Key: r.Bytes(), Guard: readGuard(&r)}
+	e.Request = Request{Anonymous: flags&flagAnonymous != 0, Key: r.Bytes(), Guard: e.Request.Guard, Credentials: e.Request.Credentials[:0]}
+	e.Request.Guard.read(&r)
 	if flags&flagCredentials != 0 {
-		var err error
-		e.Request.Credentials, err = readCredentials(&r)
-		if err != nil {
-			return e, err
+		if e.Request.Credentials, err = readCredentials(&r, e.Request.Credentials); err != nil {
+			return err
 		}
 	}
 	if flags&flagDemand != 0 {
 		e.Demand = credit.ReadDemand(&r)
 	}
 	e.Request.ReplyLimit, e.Request.Args, e.Request.Body = int(r.Uint()), r.Bytes(), r.Rest()
-	return e, r.Err()
+	return r.Err()
 }
 
 // AsError puts the refusal in the form in which it travels.

@@ -30,13 +30,12 @@ func AppendGroup(b []byte, asked stamps.Group) []byte {
 	return binary.LittleEndian.AppendUint64(b, uint64(asked))
 }
 
-// ParseRead decodes the request of Read. The envelope aliases body.
-func ParseRead(body []byte) (asked stamps.Group, _ Envelope, _ error) {
+// CutGroup reverses AppendGroup. Of a request that is too short it leaves nothing, which is no envelope.
+func CutGroup(body []byte) (asked stamps.Group, envelope []byte) {
 	if len(body) < wordBytes {
-		return 0, Envelope{}, rpc.Errorf(rpc.Invalid, "malformed read")
+		return 0, nil
 	}
-	envelope, err := ParseEnvelope(body[wordBytes:])
-	return stamps.Group(binary.LittleEndian.Uint64(body)), envelope, err
+	return stamps.Group(binary.LittleEndian.Uint64(body)), body[wordBytes:]
 }
 
 // Confirmation says why an owner's answer to Read can be believed.

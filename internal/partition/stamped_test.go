@@ -47,7 +47,8 @@ func TestADamagedConfirmationIsRefusedOrReadWithinItsBytes(t *testing.T) {
 		if reply, _, c, err := ParseConfirmed(body); err == nil && (!bytes.HasPrefix(body, reply) || c.Proof != 0 && c.Replicas != nil) {
 			t.Fatalf("%x is read as %x and %+v", body, reply, c)
 		}
-		_, _, _ = ParseRead(body) // It must not panic.
+		_, envelope := CutGroup(body)
+		_, _ = ParseEnvelope(envelope) // It must not panic.
 	}
 }
 

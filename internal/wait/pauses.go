@@ -65,8 +65,11 @@ func (p *Pauses) Total() time.Duration {
 			p.offset.Store(offset)
 		}
 	}
-	return time.Duration(p.total.Load())
+	return p.Noticed()
 }
+
+// Noticed is what Total last returned. It reads no clock.
+func (p *Pauses) Noticed() time.Duration { return time.Duration(p.total.Load()) }
 
 // Since is the length of the pauses that may have come after t, which must be recent. None counts for over pauseMemory.
 func (p *Pauses) Since(t time.Time) (missed time.Duration) {

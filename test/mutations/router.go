@@ -2,9 +2,16 @@ package main
 
 // routerMutations break the router.
 var routerMutations = []mutation{
+	{3, "a read joins a round of stamps that were asked for before it began",
+		one("partition/router/stamps.go", " && !s.closed.Load()", "")},
+	{3, "a read is answered whatever its stamps say",
+		one("partition/router/stamps.go", "now) == stamps.Accept", "now) != stamps.Wait")},
+
 	{6, "a write of unknown outcome is sent again",
 		one("partition/router/router.go", "return effect == partition.Reads", "return true")},
 
+	{13, "a sweep forgets the requests whose waits are not over yet",
+		one("partition/router/sweep.go", "if next != 0 {", "if false {")},
 	{13, "a request may be held past the promised time",
 		one("partition/router/router.go", "requestTimeout = limits.Command", "requestTimeout = limits.Command + 23*time.Second")},
 

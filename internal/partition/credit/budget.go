@@ -188,6 +188,9 @@ func (b *Budget) review(now time.Duration) {
 	}
 }
 
+// HasWaiters reports whether Next or NextTick has anything to do.
+func (b *Budget) HasWaiters() bool { return b.queue.claims > 0 || len(b.overdue) > 0 }
+
 // Next returns a claim that need wait no longer, or nil. If that is not admitted, its deadline has passed, or is too near.
 // Call it until it returns nil, after Enter and Leave, and at the time that NextTick gives.
 func (b *Budget) Next(now time.Duration) *Claim {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"strake/internal/admission"
 	"strake/internal/loop"
@@ -22,14 +21,13 @@ func TestTasksTakeTurnsInOrderAndOneThatDetachesHoldsUpNone(t *testing.T) {
 		s := New(loop.New(), admission.New(), maxPoolBytes)
 		var order []int // The race detector watches it.
 		for i := range tasks {
-			ticket := must.Get(s.Enter(request("account/key", 1), time.Time{}))
-			ticket.task = runFunc(func() {
+			ticket := must.Get(s.enter(request("account/key", 1)))
+			ticket.StartInTurn(runFunc(func() {
 				order = append(order, i)
 				if i%(turnsPerRun+5) == 0 && ticket.Detach() == nil {
 					<-t.Context().Done()
 				}
-			})
-			ticket.ResumeInTurn()
+			}))
 		}
 		synctest.Wait()
 		if len(order) != tasks || !slices.IsSorted(order) || len(s.lanes.byFlow) > 0 {

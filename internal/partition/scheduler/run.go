@@ -26,17 +26,6 @@ func (s *Scheduler) newRunner() any {
 	return r
 }
 
-// Resume has a task that was admitted run, or run again after it has waited for something. It never blocks.
-func (t *Ticket) Resume() { t.wakeRunner(false) }
-
-// ResumeInTurn is Resume for a task that may need the same locks as others of its partition key. Such tasks
-// run one after another, since on several loops they would only wait for each other. One that detaches ends its turn.
-func (t *Ticket) ResumeInTurn() {
-	if t.scheduler.lanes.enter(t) {
-		t.wakeRunner(true)
-	}
-}
-
 func (t *Ticket) wakeRunner(hasTurn bool) {
 	r := t.scheduler.runners.Get().(*runner)
 	r.ticket, r.hasTurn, r.flow = t, hasTurn, t.work.Flow

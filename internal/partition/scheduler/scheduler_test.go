@@ -21,10 +21,15 @@ func request(key string, size int) *partition.Envelope {
 	return &partition.Envelope{Request: partition.Request{Key: []byte(key), Body: zeros[:size-min(size, len(key))]}}
 }
 
+func (s *Scheduler) enter(e *partition.Envelope) (t Ticket, err error) {
+	err = s.Enter(&t, e.Assignment.Range, &e.Request, time.Time{})
+	return t, err
+}
+
 // flood offers one request after another, and returns the bytes that were let in before the first refusal.
 func flood(s *Scheduler, most, size int, key func(i int) string) (held int64, refusal error) {
 	for i := range most {
-		t, err := s.Enter(request(key(i), size), time.Time{})
+		t, err := s.enter(request(key(i), size))
 		if err != nil {
 			return held, err
 		}
@@ -78,7 +83,7 @@ func TestAnonymousCallersDoNotSpendTheAccountsMemory(t *testing.T) {
 	for i, err := 0, error(nil); err == nil; i++ {
 		e := request(noisyTenant(i), 1)
 		e.Request.Anonymous = true
-		_, err = s.Enter(e, time.Time{})
+		_, err = s.enter(e)
 	}
 	if _, refusal := flood(s, 1000, 1, noisyTenant); refusal != nil {
 		t.Error(refusal)

@@ -43,7 +43,7 @@ func (b *blocking) Refuse(err error) {
 func (b *blocking) start(s *Scheduler, in partition.RangeID, key string) {
 	e := request(key, 1)
 	e.Assignment.Range = in
-	ticket := must.Get(s.Enter(e, time.Time{}))
+	ticket := must.Get(s.enter(e))
 	ticket.Start(blockingTask{b, &ticket})
 }
 
@@ -138,7 +138,7 @@ func TestStalledRangesLeaveRoomForTheAccountsOtherRanges(t *testing.T) {
 					for i := range jobs {
 						e := request(fmt.Sprint(account, "/", in, "-", i), 1)
 						e.Assignment.Range = in
-						if ticket, err := s.Enter(e, time.Time{}); err == nil {
+						if ticket, err := s.enter(e); err == nil {
 							if taken++; running {
 								ticket.Start(blockingTask{task, &ticket})
 								synctest.Wait()

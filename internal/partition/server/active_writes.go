@@ -53,7 +53,7 @@ func (a *activeWrites) enter(key []byte) activeWrite {
 	return w
 }
 
-// start comes before each run of a write's command. If it reports true, the write must first wait for the replicas, and then set heard.
+// start comes before a write's command runs, and again after span. If it reports true, the write must first wait for the replicas, and then set heard.
 func (a *activeWrites) start(w *activeWrite, deadline time.Duration) (mustWait bool) {
 	if w.heard {
 		return false

@@ -44,11 +44,11 @@ type ownership struct {
 
 func (o *ownership) isProven() bool { return o.proof != 0 || o.confirmed }
 
-// start gives a client's job to the scheduler. A read first gets its proof of ownership. It never blocks.
+// start gives a client's job to the scheduler. A read first gets its proof of ownership, and a write the replicas' clocks. It never blocks.
 func (j *job) start() {
 	r := j.r
 	if j.command.Effect != partition.Reads {
-		j.ticket.Start(j)
+		j.startWrite()
 		return
 	}
 	if !r.life.serves(j.command) { // It may have no log yet.
@@ -105,32 +105,38 @@ func (j *job) confirmation() partition.Confirmation {
 	return partition.Confirmation{Replicas: j.r.log.ProofNodes()}
 }
 
-// runAfterReplicas is for a client's write. It has no goroutine while it waits.
-func (j *job) runAfterReplicas() {
-	j.r.server.counters.waitedWrites.Add(1)
-	w := &waitingWrite{j, j.r.server.clock.uptime()}
-	j.watch.Enter(trace.Log, w.since)
-	j.r.log.AwaitReplicas(w)
+// startWrite has no goroutine while it waits for the replicas.
+func (j *job) startWrite() {
+	switch err := j.checkReady(); {
+	case err != nil:
+		j.fail(err)
+	case j.r.active.start(&j.active, j.deadline):
+		j.r.server.counters.waitedWrites.Add(1)
+		j.waitingSince = j.r.server.clock.uptime()
+		j.watch.Enter(trace.Log, j.waitingSince)
+		j.r.log.AwaitReplicas((*waitingWrite)(j))
+	default:
+		j.ticket.StartInTurn(j)
+	}
 }
 
 // waitingWrite implements client.ReplicaWaiter.
-type waitingWrite struct {
-	job   *job
-	since time.Duration
-}
+type waitingWrite job
 
 func (w *waitingWrite) GivesUp() bool {
-	w.job.r.probeLog(w.since)
-	err := w.job.checkReady()
+	j := (*job)(w)
+	j.r.probeLog(j.waitingSince)
+	err := j.checkReady()
 	if err != nil {
-		w.job.fail(err)
+		j.fail(err)
 	}
 	return err != nil
 }
 
 func (w *waitingWrite) HeardReplicas() {
-	w.job.active.heard = true
-	w.job.ticket.ResumeInTurn()
+	j := (*job)(w)
+	j.active.heard = true
+	j.ticket.StartInTurn(j)
 }
 
 // probeLog logs an empty record now and then while writes wait for the replicas, one of them since the

@@ -65,6 +65,10 @@ func (c *creditor) lock() (now time.Duration) {
 }
 
 func (c *creditor) wakeAndUnlock(now time.Duration) {
+	if !c.budget.HasWaiters() {
+		c.mu.Unlock()
+		return
+	}
 	decided := make([]creditWaiter, 0, 4)
 	for claim := c.budget.Next(now); claim != nil; claim = c.budget.Next(now) {
 		decided = append(decided, claim.Waiter.(creditWaiter))
@@ -79,9 +83,10 @@ func (c *creditor) wakeAndUnlock(now time.Duration) {
 	}
 }
 
-// enter admits, queues or refuses a claim. The waiter of one that is queued is called later, perhaps before enter returns.
+// enter admits, queues or refuses a claim that has just been made. The waiter of one that is queued is called later, perhaps before enter returns.
 func (c *creditor) enter(claim *credit.Claim, account *credit.Account, demand credit.Demand) credit.Verdict {
-	now := c.lock()
+	now := claim.Since
+	c.mu.Lock()
 	defer c.wakeAndUnlock(now)
 	if now-c.sampledAt >= processorSampleInterval {
 		c.sampledAt = now
@@ -158,16 +163,14 @@ func (s *Server) queues() (queues []partition.RangeQueue) {
 }
 
 // awaitCredit has a job begin once it has credit. A sender that reports no demand takes none.
-func (j *job) awaitCredit(demand credit.Demand) {
+func (j *job) awaitCredit(demand credit.Demand, now time.Duration) {
 	if demand.Router == 0 && j.reservation == 0 {
 		j.begin()
 		return
 	}
-	s := j.r.server
-	now := s.clock.uptime()
 	j.watch.Start(trace.Credit, now)
-	j.claim, j.takesCredit = j.request.Claim(now, now+j.deadline-s.deadlines.Now()), true
-	if s.credit.redeem(j.reservation, &j.claim, demand) {
+	j.claim, j.takesCredit = j.request.Claim(now, j.lapsesAt), true
+	if j.r.server.credit.redeem(j.reservation, &j.claim, demand) {
 		j.begin()
 	} else {
 		j.enterBudget(j, demand)

@@ -13,12 +13,9 @@ import (
 
 // Run takes a job as far as it can go without waiting for the log. It implements scheduler.Task.
 func (j *job) Run() {
-	switch err := j.checkReady(); {
-	case err != nil:
+	if err := j.checkReady(); err != nil {
 		j.fail(err)
-	case j.active.active && j.r.active.start(&j.active, j.deadline):
-		j.runAfterReplicas()
-	default:
+	} else {
 		j.execute()
 	}
 }
@@ -67,7 +64,7 @@ func (j *job) execute() {
 		j.Run()
 	case err == errSpansKeys:
 		r.active.span(&j.active)
-		j.Run()
+		j.start()
 	case err == errUnclocked:
 		if err := j.awaitClock(); err != nil {
 			j.fail(err)

@@ -15,17 +15,15 @@ type ask job
 func (s *Server) receiveReserve(call rpc.Call, body []byte) {
 	request := wire.NewReader(call.Keep(body))
 	bytes, timeout := int(min(request.Uint(), rpc.MaxBodyBytes)), time.Duration(request.Int())
-	envelope, err := partition.ParseEnvelope(request.Rest())
-	j, err := s.newJob(&envelope, err)
+	j, now := &job{call: call}, s.clock.uptime()
+	demand, err := j.decode(s, request.Rest(), now)
 	if err != nil {
 		call.Fail(err)
 		return
 	}
-	j.call = call
-	now := s.clock.uptime()
 	j.claim, j.takesCredit = j.request.Claim(now, now+timeout), true
 	j.claim.Size, j.claim.Asks = bytes, true
-	j.enterBudget((*ask)(j), envelope.Demand)
+	j.enterBudget((*ask)(j), demand)
 }
 
 func (a *ask) creditDecided() {
