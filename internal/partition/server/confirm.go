@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream/stamps"
@@ -48,6 +49,10 @@ func (o *ownership) isProven() bool { return o.proof != 0 || o.confirmed }
 func (j *job) start() {
 	r := j.r
 	if j.command.Effect != partition.Reads {
+		if experiment.Built && asBefore.On() {
+			j.ticket.Start((*firstTurn)(j))
+			return
+		}
 		j.startWrite()
 		return
 	}
