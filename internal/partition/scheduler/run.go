@@ -5,7 +5,6 @@ import (
 
 	"strake/internal/admission"
 	"strake/internal/loop"
-	"strake/internal/partition"
 )
 
 // turnsPerRun is how many tasks of one flow run before the other tasks of the pass.
@@ -19,10 +18,6 @@ type runner struct {
 
 	hasTurn bool // It must pass on the turn of flow.
 	flow    uint64
-
-	line  *line
-	owner *Scheduler
-	clock partition.ClockReading
 }
 
 func (s *Scheduler) newRunner() any {
@@ -39,10 +34,6 @@ func (t *Ticket) wakeRunner(hasTurn bool) {
 
 // Run implements loop.Runner.
 func (r *runner) Run(time.Time) {
-	if r.line != nil {
-		r.runLine()
-		return
-	}
 	t, s := r.ticket, r.ticket.scheduler
 	for turns := 0; t != nil && turns < turnsPerRun; turns++ {
 		r.runTask(t)
@@ -88,10 +79,6 @@ func (t *Ticket) Detach() (err error) {
 	}
 	if next := r.nextInTurn(t.scheduler); next != nil {
 		next.wakeRunner(true)
-	}
-	if r.line != nil {
-		t.scheduler.wakeLineRunner(r.line, r.ticket)
-		r.line, r.ticket = nil, nil
 	}
 	t.runner, r.hasTurn = nil, false
 	r.Detach()

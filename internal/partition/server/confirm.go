@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream/stamps"
@@ -49,10 +48,6 @@ func (o *ownership) isProven() bool { return o.proof != 0 || o.confirmed }
 func (j *job) start() {
 	r := j.r
 	if j.command.Effect != partition.Reads {
-		if experiment.Built && asBefore.On() {
-			j.ticket.Start((*firstTurn)(j))
-			return
-		}
 		j.startWrite()
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/partition"
 	"strake/internal/partition/credit"
 	"strake/internal/rpc"
@@ -166,13 +165,6 @@ func (s *Server) queues() (queues []partition.RangeQueue) {
 // awaitCredit has a job begin once it has credit. A sender that reports no demand takes none.
 func (j *job) awaitCredit(demand credit.Demand, now time.Duration) {
 	if demand.Router == 0 && j.reservation == 0 {
-		j.begin()
-		return
-	}
-	if experiment.Built && onLoan.On() && j.request.Size() <= credit.SmallBytes {
-		j.call = j.call.WithCredit(uint64(credit.NewGrant(4<<20, false)))
-		j.watch.Start(trace.Owner, now)
-		j.ticket.Lend()
 		j.begin()
 		return
 	}

@@ -68,12 +68,7 @@ func beginTx(j *job, now time.Duration) *tx {
 // beginRead goes by one reading of the deadline clock, which comes before the snapshot.
 func (t *tx) beginRead() {
 	r, j := t.r, t.job
-	var now partition.ClockReading
-	if shared := j.ticket.SharedClock(); shared != nil {
-		now = *shared
-	} else {
-		now = r.server.readClock()
-	}
+	now := r.server.readClock()
 	j.ownership.ranAt = now.Uptime
 	if j.ownership.unclocked {
 		t.inTime = r.active.inTime(j.request.Key, now.Uptime)
