@@ -22,7 +22,7 @@ A file may go on naming replaced keys, since a rotation cannot edit 600 files. S
 
 - **A restore** into emptied machines meets rows that the old files have just seeded. "The row's key prevails" would have brought back [a replaced key](bugs/restored-key.md). So the row says which keys are still as seeded, and a restore replaces those.
 - **A deleted account** keeps its former keys, so its files neither revive it nor stop their nodes. A tombstone from before format 9 has none, and that is how it is told apart: at format 8 a configured account was served in spite of one.
-- **`strake up`** changed the emulator's key by writing other files. It now writes the key that the cluster has, and rotates once it serves. Meanwhile the emulator's key works on loopback only.
+- **`strake up`** changed the emulator's key by writing other files. It now [leaves their keys alone](bugs/forgotten-key-stops-nodes.md), and rotates once it serves. Meanwhile the emulator's key works on loopback only.
 - **The default quota** applied once any account had a row of its own. Now the first has one too, so it applies from the second.
 - **A primary with one key** gets a random second one as it is seeded. Its secondary may still have a key there that an edit has since removed.
 

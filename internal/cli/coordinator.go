@@ -153,7 +153,7 @@ Either way epochs and IDs jump, so that none is used twice.`,
 			return fmt.Errorf("%w; if one comes to lead all the same, run strake account reopen", err)
 		}
 		unfenced := memberIDs(client.FenceOldWriters(cmd.Context(), order.Number))
-		outcome, err := afterLoss(cmd.Context(), client, choice, nil)
+		outcome, err := afterLoss(cmd, client, choice, nil)
 		if err != nil {
 			return fmt.Errorf("%w. %s", err, describeUnfenced(unfenced))
 		}

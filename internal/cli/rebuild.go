@@ -79,7 +79,7 @@ delete what it wrote, keep what they held before it, and rejoin.`,
 		}
 		if r.Rebuilt {
 			stop := reportWhileWaiting(cmd, func(ctx context.Context) string { return admin.ExplainLeaderless(client.Coordinators(ctx)) })
-			err = rebuild(cmd.Context(), client, &r, found, choice)
+			err = rebuild(cmd, client, &r, found, choice)
 			stop()
 			if err != nil {
 				return err
@@ -89,12 +89,13 @@ delete what it wrote, keep what they held before it, and rejoin.`,
 	})
 }
 
-func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found mirror.Finding, choice account.Choice) error {
-	sure := r.Doubt == ""
+func rebuild(cmd *cobra.Command, client *admin.Client, r *rebuildReport, found mirror.Finding, choice account.Choice) error {
+	ctx, sure := cmd.Context(), r.Doubt == ""
 	if sure {
 		choice = account.AsBefore
 	}
 	client.TellOfCoordinators(ctx)
+	forgetKeys(cmd, client, choice)
 	d, err := client.Rebuild(ctx, found, choice)
 	if err != nil {
 		return err
@@ -104,7 +105,7 @@ func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found 
 	} else if err := keepLinks(ctx, client, found, d.LeastVersion); err != nil {
 		r.LinksNotKept = err.Error()
 	}
-	r.Access = awaitReopened(ctx, client, d, reopenWait)
+	r.Access = awaitReopened(cmd, client, d, reopenWait)
 	if sure && r.Access != accessClosed { // Any choice was for an earlier loss.
 		r.Access = accessUnchanged
 	}

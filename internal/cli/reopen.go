@@ -118,11 +118,12 @@ func (o accessOutcome) explain() string {
 	return "Some accounts are closed until their ranges are served. If strake status still says accounts-closed then, run strake account reopen."
 }
 
-func awaitReopened(ctx context.Context, client *admin.Client, d account.Decision, timeout time.Duration) accessOutcome {
+func awaitReopened(cmd *cobra.Command, client *admin.Client, d account.Decision, timeout time.Duration) accessOutcome {
 	switch {
-	case !client.AwaitReopened(ctx, d, timeout):
+	case !client.AwaitReopened(cmd.Context(), d, timeout):
 		return accessClosed
 	case d.Choice == account.Renew:
+		recordRenewal(cmd, client)
 		return accessRenewed
 	case d.Choice == account.Keep:
 		return accessKept
@@ -131,13 +132,14 @@ func awaitReopened(ctx context.Context, client *admin.Client, d account.Decision
 }
 
 // mindingLoss gives the leader an order that may make a range go back. If none has, the choice is not needed.
-func mindingLoss(ctx context.Context, client *admin.Client, choice account.Choice, order func() error) (accessOutcome, error) {
+func mindingLoss(cmd *cobra.Command, client *admin.Client, choice account.Choice, order func() error) (accessOutcome, error) {
+	ctx := cmd.Context()
 	before, knewBefore := client.LeastVersion(ctx)
 	err := order()
 	after, knowsAfter := client.LeastVersion(ctx)
 	switch {
 	case !knewBefore || !knowsAfter || after != before:
-		return afterLoss(ctx, client, choice, err)
+		return afterLoss(cmd, client, choice, err)
 	case err != nil:
 		return "", err
 	}
@@ -149,17 +151,20 @@ func mindingLoss(ctx context.Context, client *admin.Client, choice account.Choic
 }
 
 // afterLoss follows an order that may have closed the accounts, as even one that has failed may. It returns that failure, if any.
-func afterLoss(ctx context.Context, client *admin.Client, choice account.Choice, failure error) (accessOutcome, error) {
-	d, err := client.Decide(ctx, choice)
+func afterLoss(cmd *cobra.Command, client *admin.Client, choice account.Choice, failure error) (accessOutcome, error) {
+	forgetKeys(cmd, client, choice)
+	d, err := client.Decide(cmd.Context(), choice)
 	switch {
 	case failure != nil && err != nil:
 		return "", fmt.Errorf("%w; the accounts may be closed until you run strake account reopen", failure)
 	case err != nil:
 		return "", fmt.Errorf("that is done, but the accounts stay closed until you run strake account reopen: %w", err)
+	case failure != nil && choice == account.Renew:
+		return "", fmt.Errorf("%w; access is being renewed all the same, and strake account keys will show the new keys", failure)
 	case failure != nil:
 		return "", failure
 	}
-	return awaitReopened(ctx, client, d, reopenWait), nil
+	return awaitReopened(cmd, client, d, reopenWait), nil
 }
 
 func reopenAccountsCommand() *cobra.Command {
@@ -186,10 +191,13 @@ be treated otherwise. It leaves an open account alone, and can be run again.`,
 			return report(cmd, map[string]any{"reopened": []string{}}, "Nothing was changed, since no such account is closed.")
 		}
 		choice, err := flags.choose(cmd, client)
-		if err == nil {
-			err = reopenAccounts(ctx, client, registry, choice, args)
-		}
 		if err != nil {
+			return err
+		}
+		if slices.Contains(closed, client.Cluster.Account) {
+			forgetKeys(cmd, client, choice)
+		}
+		if err := reopenAccounts(cmd, client, registry, choice, args); err != nil {
 			return err
 		}
 		outcome := map[account.Choice]accessOutcome{account.Keep: accessKept, account.Renew: accessRenewed}[choice]
@@ -212,16 +220,21 @@ func closedAmong(ctx context.Context, client *admin.Client, registry *account.Re
 	return slices.DeleteFunc(s.Closed(registry.Configured), func(name string) bool { return len(names) > 0 && name != names[0] }), nil
 }
 
-func reopenAccounts(ctx context.Context, client *admin.Client, registry account.Registry, choice account.Choice, names []string) error {
+func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.Registry, choice account.Choice, names []string) error {
+	ctx := cmd.Context()
 	if len(names) > 0 {
 		if _, err := client.Decide(ctx, account.AsBefore); err != nil { // The next loss must close it again.
 			return err
 		}
-		return registry.Reopen(ctx, names[0], choice)
+		err := registry.Reopen(ctx, names[0], choice)
+		if err == nil && choice == account.Renew && names[0] == client.Cluster.Account {
+			recordRenewal(cmd, client)
+		}
+		return err
 	}
 	const timeout = time.Minute
 	d, err := client.Decide(ctx, choice)
-	if err == nil && awaitReopened(ctx, client, d, timeout) == accessClosed {
+	if err == nil && awaitReopened(cmd, client, d, timeout) == accessClosed {
 		return errors.New("some accounts are still closed, and the leader goes on with them; strake status names them, and any ranges that they wait for")
 	}
 	return err

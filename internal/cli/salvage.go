@@ -71,7 +71,7 @@ a recovery of the coordinators it is kept, unused, until strake extent drop-unex
 			}
 		}
 		var forced int64
-		outcome, err := mindingLoss(cmd.Context(), client, choice, func() (err error) {
+		outcome, err := mindingLoss(cmd, client, choice, func() (err error) {
 			const timeout, pause = 5 * time.Second, 500 * time.Millisecond // For a node that has just started.
 			deadline := time.Now().Add(timeout)
 			forced, err = stream.ForceSeals.Call(cmd.Context(), client.Leader, up)
@@ -100,7 +100,7 @@ and shows no mixture. If its log has no gap, nothing is lost.`,
 	return onLeader(cmd, goingBack(cmd, func(cmd *cobra.Command, client *admin.Client, choice account.Choice, args []string) error {
 		var outcome accessOutcome
 		err := rangeChange(func(ctx context.Context, client *admin.Client, id partition.RangeID) (reopened []partition.RangeStatus, err error) {
-			outcome, err = mindingLoss(ctx, client, choice, func() (err error) {
+			outcome, err = mindingLoss(cmd, client, choice, func() (err error) {
 				reopened, err = partition.Reopen.Call(ctx, client.Leader, id)
 				return err
 			})

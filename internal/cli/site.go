@@ -158,6 +158,9 @@ func promote(cmd *cobra.Command, a accounts, name string, choice account.Choice,
 	if err := here.Seize(ctx, name); err != nil {
 		return err
 	}
+	if here.RenewAccess && name == a.cluster.Account {
+		recordRenewal(cmd, a.client)
+	}
 	if link := before.LinkOf(name); link.State() == account.Promoted {
 		newProgress(cmd).say("This site had been promoted already, so access stays as that left it. strake account keys %s shows the keys.", name)
 	} else if here.RenewAccess {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"path/filepath"
 
 	"strake/internal/admin"
 	"strake/internal/node"
@@ -46,7 +47,7 @@ func (a Access) key(earlier string) string {
 	case a.EmulatorKey:
 		return wellKnown
 	case exposed && key == wellKnown:
-		return newKey()
+		return NewKey()
 	}
 	return key
 }
@@ -54,6 +55,23 @@ func (a Access) key(earlier string) string {
 // account is for the nodes' files. Those can give a key only to a new cluster, so settleKey changes that of any other.
 func (a Access) account(earlierKey string) node.Account {
 	return node.Account{Name: account.Development().Name, Keys: []string{cmp.Or(earlierKey, a.key(""))}, ExposeEmulatorKey: a.EmulatorKey}
+}
+
+// keepKeys leaves the keys in the nodes' files as they are. The description has the latest, but a loss may have made the
+// cluster forget that one, and every node would then refuse its file.
+func (p *plan) keepKeys(earlier *admin.Cluster) {
+	for _, n := range earlier.With(admin.Frontend) {
+		old, err := node.ReadConfig(filepath.Join(p.dir, n.ID, ConfigFile))
+		if err != nil || len(old.Accounts) == 0 || old.Accounts[0].Name != p.account.Name {
+			continue
+		}
+		for _, config := range p.nodes {
+			if config.Has(admin.Frontend) {
+				config.Accounts[0].Keys = old.Accounts[0].Keys
+			}
+		}
+		return
+	}
 }
 
 // settleKey gives the account of a running cluster the key that a calls for, and returns its keys. Until

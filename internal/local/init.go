@@ -104,7 +104,7 @@ func planFromHosts(options InitOptions) (*plan, error) {
 		return nil, err
 	}
 	p.domain, p.accessLog, p.proxies = options.Domain, options.AccessLog, options.TrustedProxies
-	p.account = node.Account{Name: options.Account, Keys: []string{newKey(), newKey()}}
+	p.account = node.Account{Name: options.Account, Keys: []string{NewKey(), NewKey()}}
 	token, taken, ids := rand.Text(), map[string]int{}, map[string]bool{}
 	for _, place := range placements {
 		machine := machineOf(place.host)

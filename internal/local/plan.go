@@ -60,8 +60,8 @@ func newPlan(dir string) (p plan, err error) {
 	return p, err
 }
 
-// newKey makes a key for an account.
-func newKey() string { return base64.StdEncoding.EncodeToString(randomBytes(accountKeyBytes)) }
+// NewKey makes a key for an account.
+func NewKey() string { return base64.StdEncoding.EncodeToString(randomBytes(accountKeyBytes)) }
 
 func randomBytes(n int) []byte {
 	b := make([]byte, n)

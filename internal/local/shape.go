@@ -147,6 +147,7 @@ func layOut(options Options) (*admin.Cluster, error) {
 	if err := p.keepDisks(earlier, options.Disks); err != nil {
 		return nil, err
 	}
+	p.keepKeys(earlier)
 	if err := p.open(options.Access, earlier); err != nil {
 		return nil, err
 	}

@@ -70,6 +70,9 @@ func TestARecoveryBringsBackNoPublicAccess(t *testing.T) {
 		}
 	}
 	c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--renew-access")
+	if must.Get(admin.Load(c.Dir)).Key == c.Key {
+		t.Error("the description keeps the old key, which a restore would bring back")
+	}
 	forceSealsChoosing(c, "--renew-access")
 	checkRenewed(t, c, readAnonymously, refused)
 }
@@ -88,6 +91,9 @@ func TestAnInterruptedRecoveryLeavesTheAccountsClosed(t *testing.T) {
 	})
 	awaitAnswer(t, c, readAnonymously, http.StatusServiceUnavailable)
 	c.JSON(nil, "account", "reopen", "--renew-access")
+	if keys := must.Get(c.Run("account", "keys", c.Account)); !strings.Contains(keys, must.Get(admin.Load(c.Dir)).Key) {
+		t.Error("the description does not have the new key")
+	}
 	checkRenewed(t, c, readAnonymously, refused)
 }
 

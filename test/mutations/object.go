@@ -79,6 +79,15 @@ var objectMutations = []mutation{
 	{12, "a restore keeps the keys that old files have seeded",
 		one("object/account/import.go", "r.Keys[slot], r.Seeded[slot] = nil, false", "r.Seeded[slot] = false")},
 
+	{12, "a loss closes no account",
+		one("object/account/closed.go", "return confirmed >= s.LeastVersion() || ", "return true || ")},
+
+	{12, "a decision to keep access outlasts the next loss",
+		one("object/account/closed.go", "d.LeastVersion == s.LeastVersion() && (", "d.LeastVersion != 0 && (")},
+
+	{12, "a file's key that the account never had is ignored",
+		one("object/account/seed.go", "cmp.Or(r.checkAgrees(a), errUnchanged)", "errUnchanged")},
+
 	{19, "a write does not depend on what its request has read",
 		one("object/blob/precondition.go", "p.state != stateOf(now) {", "false {")},
 

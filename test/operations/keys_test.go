@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"strake/internal/admin"
+	"strake/internal/local"
 	"strake/test/cluster"
 	"strake/test/must"
 )
@@ -35,4 +36,27 @@ func TestOnlyACommandChangesAKey(t *testing.T) {
 	c.Restart(c.IDs(admin.Frontend)...)
 	awaitHealthy(c)
 	c.ExpectKeys(map[string]bool{first: false, chosen: true})
+}
+
+// The commands that the refusal names need running nodes. All files name such a key once a loss has taken its rotation.
+func TestThereIsAWayOutWhenEveryNodeRefusesItsFile(t *testing.T) {
+	t.Parallel()
+	c := cluster.Init(t, []string{"a", "b", "c"}, "--no-tls")
+	c.StartNodes(c.IDs("")...)
+	awaitHealthy(c)
+	frontends, unknown := c.IDs(admin.Frontend), local.NewKey()
+	section := fmt.Sprintf("[[accounts]]\nname = '%s'\nkeys = ['%s', '%s']\n", c.Account, unknown, c.SecondKey)
+	for _, id := range frontends {
+		c.EditConfig(id, c.Key, unknown)
+	}
+	c.Kill(frontends[0])
+	c.ExpectRefusalToStart(frontends[0], "take the account out of the files")
+
+	c.Kill(frontends[1:]...)
+	for _, id := range frontends {
+		c.EditConfig(id, section, "")
+	}
+	c.StartNodes(frontends...)
+	awaitHealthy(c)
+	c.ExpectKeys(map[string]bool{c.Key: true, unknown: false})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 
 	"strake/internal/admin"
+	"strake/internal/local"
 	"strake/internal/node"
 	"strake/test/cluster"
 	"strake/test/must"
@@ -100,6 +101,21 @@ func TestUpChangesTheKeyOfAClusterThatHasRun(t *testing.T) {
 	}
 	restart("--emulator-key")
 	c.ExpectKeys(map[string]bool{fresh: false, wellKnown: true})
+}
+
+// The description has a key that the cluster does not know, as it has once a loss has taken a rotation.
+func TestUpStartsThoughTheClusterHasForgottenItsLatestKey(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 3})
+	known, forgotten := c.Key, local.NewKey()
+	c.Stop()
+	described := must.Get(admin.Load(c.Dir))
+	must.Succeed(t, local.Update(described, func() error { described.SetKeys(forgotten, ""); return nil }))
+	c.Up()
+	if c.Key != known {
+		t.Error("the description does not have the key that works")
+	}
+	c.ExpectKeys(map[string]bool{known: true, forgotten: false})
 }
 
 func TestVersion(t *testing.T) {

@@ -171,7 +171,8 @@ func (r record) checkAgrees(a Account) error {
 
 func keysDiffer(name string, slot int, how string) error {
 	return fmt.Errorf("%w: %s of %s %s. Editing the file changes no key. To change this one, run strake account rotate %[3]s %[2]s, "+
-		"with --key-file for a key of your choice. Otherwise give the file the keys that strake account keys %[3]s shows",
+		"with --key-file for a key of your choice. Otherwise give the file the keys that strake account keys %[3]s shows. "+
+		"If no node runs to answer those commands, first take the account out of the files, which deletes nothing",
 		ErrKeysDiffer, KeyName(slot), name, how)
 }
 
