@@ -552,6 +552,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [correct-signature-refused](correct-signature-refused.md) | Three correct forms of a shared key's signature got 403. | fixed |
 | [no-challenge](no-challenge.md) | A request without credentials got 403, where Azure asks for a token. | fixed |
 | [unneeded-part-spoils-token](unneeded-part-spoils-token.md) | A part that Strake does not need spoiled a token or an issuer's key. | fixed |
+| [renewal-misses-secondary](renewal-misses-secondary.md) | A container stayed public at the secondary after its primary had renewed access. | fixed |
 | [renewed-key-restored](renewed-key-restored.md) | A restore brought back the keys that a renewal of access had ended. | fixed |
 | [forgotten-key-stops-nodes](forgotten-key-stops-nodes.md) | After a loss had taken a rotation, no node of `strake up` would start. | fixed |
 | [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md) | A replaced key could return while a front-end that had the later one was down. | fixed |

@@ -18,6 +18,9 @@ var siteMutations = []mutation{
 	{11, "the secondary applies changes from its own future",
 		one("object/site/apply.go", "i.Stamp() > a.latest", "false")},
 
+	{12, "a renewal of access does not reach the secondary's containers",
+		one("object/site/receive.go", "if update.Renewed {", "if false {")},
+
 	{11, "a write commits before the closed timestamp of a Last Sync Time",
 		one("partition/server/range_clock.go", " || at < c.closed.load()", "")},
 	{11, "the Last Sync Time passes the closed timestamp of a range whose events are behind",

@@ -112,6 +112,8 @@ type record struct {
 	// These need format 9.
 	Seeded     [KeyCount]bool `cbor:"Seeded,omitzero"`      // The key is still the one that a configuration gave.
 	FormerKeys []fingerprint  `cbor:"FormerKeys,omitempty"` // They admit nobody, and configurations may still name them.
+
+	RenewedTerm uint32 `cbor:"RenewedTerm,omitempty"` // See Snapshot.IsRenewedIn. It too needs format 9.
 }
 
 // withSettings returns an account with all that the record says of it, but for its keys.

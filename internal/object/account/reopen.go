@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
+	"strake/internal/partition"
 )
 
 // Choice is what an operator wants of access after a loss. The numbers are stored.
@@ -93,19 +95,55 @@ func (g opener) confirmAccess(ctx context.Context, name string, choice Choice, i
 
 // renewAccess writes to every range of the account, so none can go back afterwards without another loss.
 func (g opener) renewAccess(ctx context.Context, name string, isDue func(Snapshot) error) error {
-	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
-		if err := catalog.New(service, g.Executor).DropAccess(ctx, name); err != nil {
-			return err
-		}
-	}
-	if err := (queue.Client{Executor: g.Executor}).DropAccess(ctx, name); err != nil {
+	if err := g.dropRules(ctx, name); err != nil {
 		return err
 	}
 	return g.edit(ctx, name, func(s Snapshot, r *record) error {
 		r.Assignments, r.CopySources, r.Events = nil, nil, r.Events.withoutURLs()
 		r.followAgain()
+		if s.Format() >= format.V9 && r.Link.Replicates() && r.checkIsOwn() == nil {
+			r.RenewedTerm = r.Link.Standing.Term
+		}
 		r.Confirmed++ // This opens nothing, but lets a secondary store the change.
 		return cmp.Or(isDue(s), g.replaceKey(s, r, 0, nil), g.replaceKey(s, r, 1, nil), g.renewDelegationSecret(r))
+	})
+}
+
+// dropRules takes the public access and the stored policies, at this site only.
+func (g opener) dropRules(ctx context.Context, name string) error {
+	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
+		if err := catalog.New(service, g.Executor).DropAccess(ctx, name); err != nil {
+			return err
+		}
+	}
+	return queue.Client{Executor: g.Executor}.DropAccess(ctx, name)
+}
+
+// IsRenewedIn reports whether this site has carried out a renewal that the account's primary made in a term of their link.
+func (s Snapshot) IsRenewedIn(name string, term uint32) bool {
+	r, _ := s.find(name)
+	return term != 0 && r.RenewedTerm == term
+}
+
+// FollowRenewal is for a secondary whose primary has renewed access. The loss has ended the replication of rows for the rest
+// of that term, so the secondary drops its copies of the rules by itself, and once is enough. It can be repeated.
+func FollowRenewal(ctx context.Context, g Registry, name string, term uint32) error {
+	isDue := func(s Snapshot) bool {
+		standing := s.LinkOf(name).Standing
+		return standing.Role == partition.Secondary && standing.Term == term && !s.IsRenewedIn(name, term)
+	}
+	if s, err := g.load(ctx); err != nil || !isDue(s) {
+		return err
+	}
+	if err := (opener{g}).dropRules(ctx, name); err != nil {
+		return err
+	}
+	return g.edit(ctx, name, func(s Snapshot, r *record) error {
+		if !isDue(s) {
+			return errUnchanged
+		}
+		r.RenewedTerm = term
+		return nil
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"strake/internal/object/access"
 	"strake/internal/object/account"
+	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
 	"strake/internal/partition/keys"
 	"strake/test/must"
@@ -69,4 +70,34 @@ func TestARenewedSecondaryGetsItsPrimarysKeysBack(t *testing.T) {
 			w.Error("the primary's message has not replaced its keys")
 		}
 	})
+}
+
+// The loss has ended the replication of rows, so only the account's message can tell.
+func TestARenewalAtThePrimaryEndsPublicAccessAtTheSecondary(t *testing.T) {
+	for choice, stays := range map[account.Choice]bool{account.Keep: true, account.Renew: false} {
+		withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+			containers := catalog.New(catalog.Containers, w.rows[1])
+			isPublic := func() bool {
+				must.Succeed(w, w.keeper(0).sendAccount(ctx))
+				entries, _, err := containers.ListAll(ctx, acme, "public", "", 1)
+				must.Succeed(w, err)
+				return entries[0].Access.Grants()
+			}
+			create := func() {
+				must.Get(containers.Create(ctx, acme, catalog.Entry{Name: "public", Access: access.Rules{Public: access.PublicBlobs}}))
+			}
+			create()
+			w.rows[0].Save()(keys.Interval{})
+			must.Succeed(w, w.sites[0].Accounts.Reopen(ctx, acme, choice))
+			if isPublic() != stays {
+				w.Errorf("after choice %d, the secondary's container is public: %t", choice, !stays)
+			}
+
+			must.Succeed(w, errors.Join(w.sites[0].Unlink(ctx, acme), w.pair(0).Link(ctx, true)))
+			create()
+			if !isPublic() {
+				w.Error("the renewal has reached into the next link")
+			}
+		})
+	}
 }

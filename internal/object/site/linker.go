@@ -185,6 +185,7 @@ func (k *keeper) sendAccount(ctx context.Context) error {
 		return err
 	}
 	update := accountUpdate{Account: k.known.Shared(k.name), Version: k.known.Version, Seeding: k.link.Seeding, LastSync: k.synced.proposed}
+	update.Renewed = k.known.IsRenewedIn(k.name, k.link.Standing.Term)
 	return errors.Join(k.post(ctx, append(k.Courier.newDataMessage(accountMessage, k.link), wire.Marshal(update)...)), keysErr)
 }
 

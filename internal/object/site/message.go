@@ -56,6 +56,7 @@ type accountUpdate struct {
 	Seeding bool            `cbor:"Seeding"`
 
 	LastSync base.Ticks `cbor:"LastSync,omitempty"` // A secondary that finds it in the future takes the rest, and answers errEarly.
+	Renewed  bool       `cbor:"Renewed,omitempty"`  // The primary has renewed the access in this term. It needs format 9.
 }
 
 func newMessage(kind byte, link account.Link) []byte {

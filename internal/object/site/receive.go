@@ -102,6 +102,11 @@ func (v Receiver) follow(ctx context.Context, name string, term uint32, content 
 	if err := v.Accounts.Follow(ctx, update.Account, term, update.Version, update.Seeding); err != nil {
 		return err
 	}
+	if update.Renewed {
+		if err := account.FollowRenewal(ctx, v.Accounts, name, term); err != nil {
+			return err
+		}
+	}
 	if update.LastSync == 0 {
 		return nil
 	}
