@@ -123,7 +123,7 @@ func awaitReopened(cmd *cobra.Command, client *admin.Client, d account.Decision,
 	case !client.AwaitReopened(cmd.Context(), d, timeout):
 		return accessClosed
 	case d.Choice == account.Renew:
-		recordRenewal(cmd, client)
+		recordOwnKeys(cmd, client)
 		return accessRenewed
 	case d.Choice == account.Keep:
 		return accessKept
@@ -228,7 +228,7 @@ func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.R
 		}
 		err := registry.Reopen(ctx, names[0], choice)
 		if err == nil && choice == account.Renew && names[0] == client.Cluster.Account {
-			recordRenewal(cmd, client)
+			recordOwnKeys(cmd, client)
 		}
 		return err
 	}

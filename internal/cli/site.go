@@ -159,7 +159,7 @@ func promote(cmd *cobra.Command, a accounts, name string, choice account.Choice,
 		return err
 	}
 	if here.RenewAccess && name == a.cluster.Account {
-		recordRenewal(cmd, a.client)
+		recordOwnKeys(cmd, a.client)
 	}
 	if link := before.LinkOf(name); link.State() == account.Promoted {
 		newProgress(cmd).say("This site had been promoted already, so access stays as that left it. strake account keys %s shows the keys.", name)

@@ -63,5 +63,6 @@ func finalizeUpgrade(cmd *cobra.Command, client *admin.Client, _ []string) error
 	if err != nil {
 		return err
 	}
+	recordOwnKeys(cmd, client) // Under 0.8.0 an edit of the nodes' files replaced a key, and left the description as it was.
 	return report(cmd, map[string]any{"format": format}, "The cluster has format %d, and a build that does not know it will refuse to run.", format)
 }

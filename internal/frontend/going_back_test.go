@@ -8,6 +8,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
 
+	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/partition/keys"
 	"strake/test/must"
@@ -55,21 +56,25 @@ func TestWithdrawnAccessAdmitsNobodyAfterALoss(t *testing.T) {
 		"a table's policy":     {grantRows, func(s *site) { must.Get(rows(s).SetAccessPolicy(s.Context(), nil)) }},
 		"a deleted table":      {grantRows, func(s *site) { must.Get(rows(s).Delete(s.Context(), nil)) }},
 	} {
-		for choice, want := range map[account.Choice]int{account.Keep: http.StatusOK, account.Renew: http.StatusForbidden} {
+		for _, loss := range []struct {
+			lost   keys.Interval
+			choice account.Choice
+		}{{choice: account.Keep}, {choice: account.Renew}, {access.AccountKeys("acme"), account.Renew}} {
 			t.Run(name, func(t *testing.T) {
 				atSite(t, func(s *site) {
 					request := "GET " + tc.grant(s)
 					s.expect(http.StatusOK, request, "")
 					goBack := s.store.Save()
 					tc.withdraw(s)
-					goBack(keys.Interval{})
+					goBack(loss.lost)
 					s.expect(http.StatusServiceUnavailable, request, "") // This front-end still has its copies.
 					s.stale = s.serve(s)
 					s.expect(http.StatusServiceUnavailable, request, "")
 					s.expect(http.StatusServiceUnavailable, "PUT "+queueURL+"more?"+s.accountSignature(1), "")
 
-					must.Succeed(s, s.registry.Reopen(s.Context(), "acme", choice))
-					if want != http.StatusOK {
+					must.Succeed(s, s.registry.Reopen(s.Context(), "acme", loss.choice))
+					want := http.StatusOK
+					if loss.choice == account.Renew {
 						want = refusalOf(request)
 					}
 					s.expect(want, request, "", versioned...)

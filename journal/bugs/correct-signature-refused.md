@@ -29,3 +29,7 @@ We expected Python's two tests of table statistics to pass as well, since the ma
 ## Cost
 
 A wrong signature on a request with all three features is tried in 16 forms for each key, where it was tried in two.
+
+## Attempts to break it
+
+An independent test signed requests by the reference's rules, and sent each once to real processes. A bare parameter was accepted when signed as a value or as a name. It got 403 when it was unsigned, exchanged for another, sent as `?=Foo`, or joined by a second. An unsigned empty header passed under 2015-12-11 and not under 2021-12-02, and one with a value got 403.

@@ -53,3 +53,13 @@ Until finalize, a key of 0.8.0 keeps its groups unless that release has noted th
 ### Cost
 
 A member who asks for a key that outlives their token gets 403, where Azure gives one. No request with a token writes the account's row or waits for it any more.
+
+## Attempts to break it
+
+An independent test ran each of these once, on real processes, with signatures from Python's SDK.
+
+- A key that outlived its token was refused. `--delegate-for 1d` allowed 20 hours and not 30. Shortening the allowance, granting again without it, and revoking the grant each ended the long key at the next request, at every front-end. An allowance for one container did not reach another.
+- A signature whose mark in `sktid` had been changed or removed got 403. A `tid` that looked like such a list gave no role.
+- Keys of 0.8.0 were taken through an upgrade of two linked sites. A member who had left got 403 at every stage. A member's key worked at each site until that was finalized, and a holder's own grant throughout. A short key of the new build worked at nodes of 0.8.0.
+
+Nothing failed. We suspected that a finalized primary, which drops its notes of who has left, would take them from a secondary of format 8. It did not: that takes nothing from a later format.

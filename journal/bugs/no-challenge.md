@@ -24,3 +24,7 @@ A front-end's copy of the issuers may be 3 s old, so one that knows of none look
 ## Cost
 
 An anonymous caller learns the address of an issuer, as one with a false token already did.
+
+## Attempts to break it
+
+An independent test sent requests with no credentials to real processes, once each. Under version 2021-12-02 a private container, a missing one, a missing account, the account itself, a queue and a table all got 401. Under 2018-11-09 the four of the Blob service all got 404, so neither answer tells which containers exist.

@@ -22,3 +22,7 @@ One more way to a 403 was left: an account that was marked by its share, and was
 ## Cost
 
 A client of an account that has really filled the cluster retries until it gives up, where it used to fail at once. `strake status` names the account.
+
+## Attempts to break it
+
+An independent run of the script that had shown it got 201 for 29 messages during the outage and 503 for 31, and no 4xx then or afterwards.

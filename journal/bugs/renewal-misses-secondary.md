@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent test linked two clusters of three racks, and recovered the primary with `--renew-access`. Its old key, a token and a user delegation signature got 403 at both sites. A public container got 401 at the primary, and went on answering 200 under `ACCOUNT-secondary`, in its one run.
+An independent test linked two clusters of three racks, and recovered the primary with `--renew-access`. Its old key, a token and a user delegation signature got 403 at both sites. A public container got 401 at the primary, and went on answering 200 under `ACCOUNT-secondary`, in its one run. With the fix it got 401 there too, in one run.
 
 ## Cause
 

@@ -15,11 +15,13 @@ So the command first overwrites the file's keys, and then records the new ones i
 
 It overwrites them with random keys, and not with none. A restore compares the file's keys with those that the nodes have seeded, and refuses to load one container into an account whose key has been replaced. With no key in the file it would not notice.
 
+An edit of `node.toml` under 0.8.0 left the replaced key in `cluster.json` too, as another run showed, and it stayed there through the upgrade. `strake upgrade finalize` now records the keys that the cluster has stored.
+
 A file that cannot be written gets a warning, since that must not hold up a recovery.
 
 ## Tests
 
-`TestARecoveryBringsBackNoPublicAccess` and `TestAnInterruptedRecoveryLeavesTheAccountsClosed`.
+`TestARecoveryBringsBackNoPublicAccess`, `TestAnInterruptedRecoveryLeavesTheAccountsClosed` and `TestAnUpgradeStopsNoKeyAndBringsNoneBack`.
 
 ## Cost
 

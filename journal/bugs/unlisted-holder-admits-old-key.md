@@ -23,3 +23,15 @@ The history of edits, the holders, the watcher and their model test are deleted.
 ## Cost
 
 It breaks the documented way of replacing a key in `node.toml`. Nodes of 0.8.0 keep the bug until they are upgraded.
+
+## Attempts to break it
+
+An independent test ran each of these once, on real processes, and asked every front-end with every key.
+
+- Two linked sites of 0.8.0 had a key replaced by an edit. The replaced key got 403 at both sites with mixed nodes, after going back, with only the primary finalized, with both finalized, and with the old files put back. An upgraded node with the old file stopped, also after 0.8.0 had run there again with that file.
+- Nodes of 0.8.0 had their files edited while an upgraded one ran. That one went on admitting the old key until its restart, as the unedited nodes of 0.8.0 did, and `finalize` was refused and named it. The command of 0.8.0 left the format at 8.
+- A key that was rotated at format 8 stayed replaced after going back to 0.8.0, and after finalize.
+- A key file worked in UTF-8 and UTF-16 with a byte order mark, with CRLF inside the key. One in UTF-16 with no mark, one in quotes and an empty one were refused. A `node.toml` with a mark and CRLF started.
+- A restore into a cluster whose files named replaced keys ended those, and the nodes started again with the same files.
+
+Two cases failed: [forgotten-key-stops-nodes](forgotten-key-stops-nodes.md), and an edited key that [stayed in `cluster.json`](renewed-key-restored.md).

@@ -22,3 +22,7 @@ The library also parses a certificate in the header of the token itself, and ref
 ## Tests
 
 `TestAClaimOfAnotherTypeSpoilsATokenOnlyIfItLimitsIt` and `TestAKeyIsKeptWhateverItsCertificateIs`.
+
+## Attempts to break it
+
+An independent test sent tokens to real processes, once each. A group counted as a string, in a list, and as an object's `value`. It did not count in a nested list, as a number or under `Groups`. A number in `oid` was passed over, and text in `nbf` got 401.

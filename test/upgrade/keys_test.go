@@ -56,6 +56,9 @@ func TestAnUpgradeStopsNoKeyAndBringsNoneBack(t *testing.T) {
 	awaitHealthy()
 	c.JSON(nil, "upgrade", "finalize")
 	c.ExpectKeys(keys)
+	if described := must.Get(admin.Load(c.Dir)); described.Key != edited || described.SecondKey != rotated {
+		t.Error("the description has a key that has been replaced, which a restore would bring back")
+	}
 
 	for _, id := range frontends {
 		c.EditConfig(id, edited, first)

@@ -12,7 +12,7 @@ import (
 	"strake/internal/object/account"
 )
 
-// A restore gives the cluster's own account the keys in the cluster's description. So that must not keep a key which a renewal ends.
+// A restore gives the cluster's own account the keys in the cluster's description. So that must not keep a key which has ended.
 
 // forgetKeys comes before a renewal is ordered, since the leader may finish that long after the command has ended.
 // It leaves random keys, by which a restore still tells that those in the nodes' files have been replaced.
@@ -22,8 +22,8 @@ func forgetKeys(cmd *cobra.Command, client *admin.Client, choice account.Choice)
 	}
 }
 
-// recordRenewal follows one that has been carried out for the cluster's own account.
-func recordRenewal(cmd *cobra.Command, client *admin.Client) {
+// recordOwnKeys takes the keys that the cluster stores for its own account.
+func recordOwnKeys(cmd *cobra.Command, client *admin.Client) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), reopenWait)
 	defer cancel()
 	s, err := account.Load(ctx, client.Executor(ctx), account.Snapshot{})
