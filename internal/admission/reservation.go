@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"strake/internal/experiment"
 )
 
 // cutAfter is how long work waits for a Reservation before a heavier tenant is made to give one up, and then another.
@@ -40,7 +42,7 @@ func (p *Pool) AwaitReservation(ctx context.Context, work Work) (Reservation, er
 // MayBeCut is for work that keeps r for long, and can be broken off without harm. Until its group holds nothing,
 // the pool may call cut, more than once. That must not block, and must soon lead to r being given back.
 func (r *Reservation) MayBeCut(cut func()) {
-	if p := r.hold.pool; r.hold.amount > 0 {
+	if p := r.hold.pool; r.hold.amount > 0 && !r.hold.lent {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.cuts[group{r.hold.tenant, r.hold.group}] = cut
@@ -82,6 +84,29 @@ func (p *Pool) grow(r *Reservation, work Work, ifIdle bool) bool {
 	if bytes <= r.bytes {
 		return true
 	}
+	if r.bytes == 0 && experiment.Built && lendAnswers.On() && bytes <= 512<<10 && !p.overdrawn.Load() {
+		if hold, lent := p.lend(bytes); lent {
+			*r = Reservation{hold, bytes}
+			return true
+		}
+	}
+	if r.hold.lent {
+		lent := *r
+		*r = Reservation{}
+		if !p.growUnlent(r, work, ifIdle) {
+			*r = lent
+			return false
+		}
+		lent.hold.Release()
+		return true
+	}
+	return p.growUnlent(r, work, ifIdle)
+}
+
+var lendAnswers = experiment.New("lend-answers")
+
+func (p *Pool) growUnlent(r *Reservation, work Work, ifIdle bool) bool {
+	bytes := work.Cost
 	if r.bytes > 0 {
 		work.Tenant, work.Group, work.Flow = r.hold.tenant, r.hold.group, r.hold.flow
 	}

@@ -74,7 +74,7 @@ func (e *executor) send(ctx context.Context, state *rest.State, command *partiti
 	if state == nil {
 		reply, err = e.router.Execute(ctx, command, *request)
 	} else {
-		reply, err = e.auth.Execute(ctx, state.Credentials, e.router, command, *request)
+		reply, err = e.auth.Execute(ctx, state.Credentials, e.router, command, request)
 	}
 	if err != nil && command.Effect == partition.Reads && rpc.CodeOf(err) == rpc.Unknown && rest.CodeOf(err) == "" {
 		// A read is never applied, so its client gets a 503, which it may retry, and not a 500.

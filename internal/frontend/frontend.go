@@ -20,6 +20,7 @@ import (
 	"strake/internal/accesslog"
 	"strake/internal/admission"
 	"strake/internal/clock"
+	"strake/internal/experiment"
 	"strake/internal/format"
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/blob"
@@ -130,7 +131,7 @@ func (f *Frontend) services() map[rest.Kind]*rest.Service {
 		table.New(table.Config{Auth: f.auth, Catalog: f.catalogs[rest.Table]}),
 	} {
 		service.Others = all
-		all[service.Kind] = new(f.withCommonParts(service))
+		all[service.Kind] = new(f.withWrappers(service))
 	}
 	return all
 }
@@ -158,8 +159,10 @@ func (f *Frontend) Stats() map[rest.Kind]traffic.Stats {
 // Meter counts the front-end's requests.
 func (f *Frontend) Meter() *traffic.Meter { return f.server.Meter }
 
-// withCommonParts adds to a service what is the same in all three.
-func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
+var flat = experiment.New("flat")
+
+func (f *Frontend) withWrappers(service rest.Service) rest.Service {
+	new := f.withCommonParts(service).Handle
 	accounts := account.Registry{Executor: f.config.Executor, Configured: f.config.Accounts}
 	common, own := properties.New(service.Kind, accounts, f.auth), service.Handle
 	service.Finish = common.AddCORSHeaders
@@ -177,10 +180,15 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 		}
 		return err
 	}
-	accounts.Executor = f.router // A secondary takes what its primary has acknowledged, whatever the quota.
 	confirming := f.confirmingCredentials(handle, service.Codes)
 	explaining := func(w *rest.Response, r *rest.Request) error { return f.auth.ExplainToAnonymous(r, confirming(w, r)) }
-	service.Handle = f.mindingSites(explaining, service.Codes, accounts)
+	old := f.mindingSites(explaining, service.Codes)
+	service.Handle = func(w *rest.Response, r *rest.Request) error {
+		if experiment.Built && flat.On() {
+			return new(w, r)
+		}
+		return old(w, r)
+	}
 	return service
 }
 

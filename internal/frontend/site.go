@@ -19,10 +19,10 @@ var (
 )
 
 // mindingSites takes the messages of an account's other site. It also keeps clients from taking a secondary for the primary.
-func (f *Frontend) mindingSites(handle rest.Handler, codes rest.Codes, accounts account.Registry) rest.Handler {
+func (f *Frontend) mindingSites(handle rest.Handler, codes rest.Codes) rest.Handler {
 	return func(w *rest.Response, r *rest.Request) error {
-		if r.Method == http.MethodPost && r.Path == "" && r.Query("comp") == objectsite.Component {
-			return f.receiveFromSite(w, r, accounts)
+		if isFromSite(r) {
+			return f.receiveFromSite(w, r)
 		}
 		if err := f.admitAtSite(r); err != nil {
 			return err
@@ -38,6 +38,7 @@ func (f *Frontend) mindingSites(handle rest.Handler, codes rest.Codes, accounts 
 	}
 }
 
+// admitAtSite keeps clients from taking a secondary for the primary.
 func (f *Frontend) admitAtSite(r *rest.Request) error {
 	switch link := f.auth.Link(r.Account); {
 	case link == nil || link.Standing.Role == partition.Alone:
@@ -59,7 +60,12 @@ func (f *Frontend) admitAtSite(r *rest.Request) error {
 	return partition.ErrNotPrimary
 }
 
-func (f *Frontend) receiveFromSite(w *rest.Response, r *rest.Request, accounts account.Registry) error {
+// isFromSite reports whether r claims to be a message of its account's other site.
+func isFromSite(r *rest.Request) bool {
+	return r.Method == http.MethodPost && r.Path == "" && r.Query("comp") == objectsite.Component
+}
+
+func (f *Frontend) receiveFromSite(w *rest.Response, r *rest.Request) error {
 	r.Labels.Set("ReceiveFromSite", "")
 	w.SetHeader(objectsite.FormatHeader, strconv.Itoa(int(f.config.Format.Version())))
 	shown, _ := base64.StdEncoding.DecodeString(r.Header(objectsite.SecretHeader)) // What is malformed matches no secret.
@@ -83,7 +89,8 @@ func (f *Frontend) receiveFromSite(w *rest.Response, r *rest.Request, accounts a
 		return err
 	}
 	ctx := r.Context()
-	ctx.Done() // Its commands run side by side, so it leaves the loops.
+	ctx.Done()                                                                      // Its commands run side by side, so it leaves the loops.
+	accounts := account.Registry{Executor: f.router, Configured: f.config.Accounts} // A secondary takes what its primary has acknowledged, whatever the quota.
 	receiver := objectsite.Receiver{Accounts: accounts, Format: f.config.Format, Settled: &f.settled, Reload: func() (*account.Link, error) {
 		err := f.auth.Refresh(ctx)
 		return f.auth.Link(r.Account), err

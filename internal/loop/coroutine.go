@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"strake/internal/prefetch"
 )
 
 // Coroutine is a task whose code is written as if it could wait. Each time it is woken while idle, it calls its body on
@@ -19,12 +21,14 @@ type Coroutine struct {
 
 	stack *stack    // Nil while it is idle.
 	now   time.Time // When it was last resumed.
+
+	working workingSet
 }
 
 // Init must come before any other call. A wake that comes while the body is under way may be used up by a suspension,
 // so the body looks for more work before it returns.
 func (c *Coroutine) Init(group *Group, stage Stage, body func(Stay)) {
-	c.body = body
+	c.body, c.uses = body, &c.working
 	c.Task.Init(group, stage, c)
 }
 
@@ -35,6 +39,8 @@ func (c *Coroutine) Run(now time.Time) {
 	}
 	if c.stack == nil {
 		c.stack = borrowStack(c)
+		c.working.add(prefetch.Of(c.stack))
+		c.working.add(prefetch.Of(c.stack.stackInside))
 	}
 	c.now = now
 	if c.resume() == leaving {
@@ -55,6 +61,7 @@ func (c *Coroutine) resume() pause {
 		c.stays.Add(1)
 		c.stack.release()
 		c.stack = nil
+		c.working.endStay()
 	}
 	return why
 }
@@ -100,6 +107,8 @@ func (s Stay) Suspend() bool {
 	if !s.OnLoop() {
 		return false
 	}
+	var here byte
+	s.coroutine.working.frames = prefetch.Frames(prefetch.Of(&here), s.coroutine.stack.outermost)
 	s.coroutine.stack.yield(suspended)
 	return true
 }

@@ -10,7 +10,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"strake/internal/experiment"
 	"strake/internal/host"
+	"strake/internal/prefetch"
 )
 
 const (
@@ -86,7 +88,8 @@ type Epoll struct {
 
 type watch struct {
 	watcher Watcher
-	id      int32 // It tells a descriptor's events from those of an earlier one with its number.
+	memory  prefetch.Region // The watcher's, if it has a method Memory.
+	id      int32           // It tells a descriptor's events from those of an earlier one with its number.
 }
 
 func newEpoll(g *Group) (*Epoll, error) {
@@ -134,7 +137,10 @@ func (e *Epoll) Watch(fd int, events uint32, watcher Watcher) error {
 		e.watches = append(e.watches, watch{})
 	}
 	e.lastID = max(1, e.lastID+1)
-	e.watches[fd] = watch{watcher, e.lastID}
+	e.watches[fd] = watch{watcher: watcher, id: e.lastID}
+	if w, ok := watcher.(interface{ Memory() prefetch.Region }); ok {
+		e.watches[fd].memory = w.Memory()
+	}
 	return unix.EpollCtl(e.set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(fd), Pad: e.lastID})
 }
 
@@ -213,6 +219,11 @@ func (e *Epoll) deliver(count int, began time.Time) (any bool) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	for _, event := range e.events[:count] {
+		if event.Pad != 0 && experiment.Built && prefetching.On() {
+			e.watches[event.Fd].memory.Fetch()
+		}
+	}
 	for _, event := range e.events[:count] {
 		if event.Pad != 0 && e.watches[event.Fd].id == event.Pad { // The bell and the alarm have no ID.
 			e.watches[event.Fd].watcher.Ready(event.Events)

@@ -220,6 +220,7 @@ func (g *Group) runBatchLocked(l *loop, now time.Time) time.Time {
 	}
 	var tasks int
 	var took, typical time.Duration
+	l.batch.fetchFirst()
 	for t := l.batch.claim(); t != nil; t = l.batch.claim() {
 		began := now
 		l.busySince.Store(g.sinceEpoch(began))

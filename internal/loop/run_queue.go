@@ -4,6 +4,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"strake/internal/experiment"
+	"strake/internal/prefetch"
 )
 
 const (
@@ -69,9 +73,23 @@ type batch struct {
 	pass    uint64
 }
 
-// claim returns nil if no task is left.
+// fetchFirst asks for the memory of all the tasks, and for the working set of the first.
+func (b *batch) fetchFirst() {
+	if !b.stage.isOfRequests() || !(experiment.Built && prefetching.On()) {
+		return
+	}
+	for _, t := range b.tasks[:b.count] {
+		prefetch.Of(t).As(unsafe.Sizeof(Coroutine{})).Fetch()
+	}
+	b.tasks[0].uses.fetch()
+}
+
+// claim returns nil if no task is left. It asks for the working set of the task after that one.
 func (b *batch) claim() *Task {
 	if i := int(b.claimed.Add(1)) - 1; i < b.count {
+		if i+1 < b.count {
+			b.tasks[i+1].uses.fetch()
+		}
 		return b.tasks[i]
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+
+	"strake/internal/prefetch"
 )
 
 // pause is why a stack has given control back.
@@ -27,8 +29,9 @@ type stack struct {
 
 // stackInside is all that a stack's goroutine refers to. So a stack that the pool has dropped is collected, which ends the goroutine.
 type stackInside struct {
-	user  *Coroutine
-	yield func(pause) bool
+	user      *Coroutine
+	yield     func(pause) bool
+	outermost prefetch.Region // A variable above all the frames of a body.
 }
 
 var spareStacks sync.Pool
@@ -73,6 +76,8 @@ func (s *stackInside) serve(yield func(pause) bool) {
 	debug.SetPanicOnFault(true) // See onBorrowedStack.
 	s.yield = yield
 	for more := true; more; more = yield(returned) {
+		s.outermost = prefetch.Of(&more)
+		s.user.working.add(prefetch.Goroutine())
 		s.user.body(Stay{s.user, s.user.stays.Load()})
 	}
 }

@@ -40,6 +40,7 @@ type Task struct {
 	group  *Group
 	runner Runner
 	stage  Stage
+	uses   *workingSet // Nil unless it is a coroutine.
 
 	state atomic.Uint32
 	ranIn uint64 // The last pass in which it ran.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"strake/internal/loop"
+	"strake/internal/prefetch"
 )
 
 const maxGathered = 16
@@ -106,6 +107,9 @@ func (c *conn) Ready(events uint32) {
 func (c *conn) BeforeWaiting(read, write func() (waited bool)) {
 	c.reading.beforeWaiting, c.writing.beforeWaiting = read, write
 }
+
+// Memory implements Suspender, and has the loops fetch the connection before they call Ready.
+func (c *conn) Memory() prefetch.Region { return prefetch.Of(c) }
 
 func (c *conn) limitUnsent(bytes int) {
 	c.mu.RLock()

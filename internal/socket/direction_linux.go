@@ -7,16 +7,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/wait"
 )
 
 // direction is the waiting state of a connection's reader, or of its writer.
 type direction struct {
-	turn   sync.Mutex
-	ready  atomic.Bool // A system call is worth trying.
-	closed atomic.Bool
-	trying atomic.Bool // The caller is a Stream that must not wait.
+	turn    sync.Mutex
+	ready   atomic.Bool // A system call is worth trying.
+	closed  atomic.Bool
+	trying  atomic.Bool // The caller is a Stream that must not wait.
+	blocked atomic.Bool // A goroutine waits for wake, or is about to.
 
 	// Who is told when that changes.
 	wake wait.Signal
@@ -43,7 +45,9 @@ func (d *direction) notify() {
 }
 
 func (d *direction) rouse() {
-	d.wake.Notify()
+	if d.blocked.Load() || !(experiment.Built && direct.On()) {
+		d.wake.Notify()
+	}
 	if task := d.task.Load(); task != nil {
 		task.Wake()
 	}
@@ -64,16 +68,30 @@ func (d *direction) await(mayWait bool) error {
 			return errWouldWait
 		}
 		if d.beforeWaiting == nil || !d.beforeWaiting() {
-			<-d.wake
+			d.block()
 		}
 	}
 }
 
+// block stores blocked and then loads the state, while those who rouse it do the reverse. So one of them sees the other.
+func (d *direction) block() {
+	d.blocked.Store(true)
+	if !d.ready.Load() && !d.closed.Load() && !d.expired.Load() {
+		<-d.wake
+	}
+	d.blocked.Store(false)
+}
+
+var direct = experiment.New("direct")
+
 func (d *direction) setDeadline(t time.Time) error {
 	d.timerMu.Lock()
 	defer d.timerMu.Unlock()
+	postponed := !d.deadline.IsZero() && !t.Before(d.deadline) && !d.expired.Load() // The timer is set, and will find it.
 	d.deadline = t
-	d.checkDeadlineLocked()
+	if !postponed || !(experiment.Built && direct.On()) {
+		d.checkDeadlineLocked()
+	}
 	return nil
 }
 

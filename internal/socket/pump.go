@@ -44,6 +44,8 @@ func (p *pump) wakeLocked(task *loop.Task) {
 	}
 }
 
+func (p *pump) MayRead() bool { return true }
+
 func (p *pump) TryRead(b []byte) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -9,7 +9,11 @@
 //  3. Bytes are never taken for newer than they are, however long the process has stalled.
 package socket
 
-import "net"
+import (
+	"net"
+
+	"strake/internal/prefetch"
+)
 
 // maxTransferBytes bounds one system call, which holds up a loop, or a processor that Go's
 // scheduler believes to be running Go.
@@ -33,6 +37,9 @@ type Suspender interface {
 	// BeforeWaiting names the functions that a Read and a Write call when they are about to block. If that
 	// reports true, they try again instead. It must come before either.
 	BeforeWaiting(read, write func() (waited bool))
+
+	// Memory is what its reads and writes use, for loop.Coroutine.AlwaysUses.
+	Memory() prefetch.Region
 }
 
 // LimitUnsent has a write wait while the kernel holds so many bytes that it has yet to send, if conn allows.

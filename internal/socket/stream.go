@@ -12,6 +12,9 @@ type Stream interface {
 	// has the connection. Earlier events are not repeated, so the caller wakes the tasks once itself.
 	Notify(readable, writable *loop.Task)
 
+	// MayRead is false only if TryRead would find nothing. It spares the caller from finding a buffer.
+	MayRead() bool
+
 	// TryRead returns 0 and nil if nothing has arrived.
 	TryRead(p []byte) (int, error)
 

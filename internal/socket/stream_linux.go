@@ -30,6 +30,11 @@ func (s *adoptedStream) Notify(readable, writable *loop.Task) {
 	s.inner.writing.task.Store(writable)
 }
 
+// MayRead cannot tell what TLS has read ahead.
+func (s *adoptedStream) MayRead() bool {
+	return s.outer != net.Conn(s.inner) || s.inner.reading.ready.Load() || s.inner.reading.closed.Load()
+}
+
 func (s *adoptedStream) TryRead(p []byte) (int, error) {
 	s.inner.reading.trying.Store(true)
 	n, err := s.outer.Read(p)

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -149,7 +150,7 @@ func TestARecordCanBeSentWhateverItsClientSent(t *testing.T) {
 		text := make([]byte, size)
 		must.Get(random.Read(text))
 		r := answered("real", "q", 400, time.Second)
-		r.Method, r.Path = string(text), string(text)
+		r.Method, r.Path = string(text), bytes.NewBuffer(text)
 		var got Record
 		must.Succeed(t, wire.Unmarshal(wire.Marshal(r.Record()), &got))
 		if utf8.RuneCountInString(got.Path) > maxPathBytes+1 || got.StageMillis["frontend"] != 1000 || !got.Time.Time().Equal(r.Began.Truncate(time.Microsecond)) {

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"time"
@@ -24,8 +25,8 @@ type Request struct {
 	BytesIn, BytesOut int64
 
 	ID, Method string
-	Path       string // It must not include the query, which may hold a signature.
-	Code       string // Azure's, if it failed.
+	Path       fmt.Stringer // It is asked only for a Record, and may be nil. It must not include the query, which may hold a signature.
+	Code       string       // Azure's, if it failed.
 	Client     netip.Addr
 	Trace      *trace.Request
 }
@@ -83,8 +84,11 @@ func (r *Request) Record() Record {
 	summary := r.Summary()
 	record := Record{
 		Name: r.Name.clone(), Time: Instant(r.Began.UnixMicro()), ID: strings.Clone(r.ID), Client: r.Client.String(),
-		Method: excerpt(r.Method, maxMethodBytes), Path: excerpt(r.Path, maxPathBytes), Status: r.Status, Code: strings.Clone(r.Code),
+		Method: excerpt(r.Method, maxMethodBytes), Status: r.Status, Code: strings.Clone(r.Code),
 		Owner: summary.Owner, Range: summary.Range, Millis: Millis(r.Took), StageMillis: map[string]float64{},
+	}
+	if r.Path != nil {
+		record.Path = excerpt(r.Path.String(), maxPathBytes)
 	}
 	for stage, d := range summary.Times {
 		if d > 0 {

@@ -84,7 +84,7 @@ func (a *Authorizer) add(r *rest.Request, c *credential.Credential, version cred
 }
 
 // Execute runs a command of a request that has credentials, as credential.Checker.Execute does.
-func (a *Authorizer) Execute(ctx context.Context, credentials *credential.Set, router partition.Executor, command *partition.Command, request partition.Request) ([]byte, error) {
+func (a *Authorizer) Execute(ctx context.Context, credentials *credential.Set, router partition.Executor, command *partition.Command, request *partition.Request) ([]byte, error) {
 	return a.checker.Execute(ctx, credentials, router, command, request)
 }
 

@@ -64,16 +64,16 @@ type carried struct {
 }
 
 // Execute has router run a command for a request. If the request is no longer allowed, it fails
-// with the refusal of the credential's Source, joined with a failure that was not applied.
-func (k *Checker) Execute(ctx context.Context, set *Set, router partition.Executor, command *partition.Command, request partition.Request) ([]byte, error) {
+// with the refusal of the credential's Source, joined with a failure that was not applied. It leaves request fit to be sent again.
+func (k *Checker) Execute(ctx context.Context, set *Set, router partition.Executor, command *partition.Command, request *partition.Request) ([]byte, error) {
 	set.noteUse()
 	for range maxAttempts {
 		var space [4]carried
-		sent, err := k.attach(ctx, set, &request, space[:0])
+		sent, err := k.attach(ctx, set, request, space[:0])
 		if err != nil {
 			return nil, err
 		}
-		reply, err := router.Execute(ctx, command, request)
+		reply, err := router.Execute(ctx, command, *request)
 		request.Recycle = nil // An attempt that the router gave up on may still be reading it, which a later call would not know.
 		scope, stale := partition.StaleScope(err)
 		switch {

@@ -44,7 +44,7 @@ func (o *owner) writeRow(t *testing.T, admittedBy uint64) (*Checker, *Set) {
 	checker, set := NewChecker(o, clock.NewDeadline(clock.Source{})), new(Set)
 	set.Add(&Credential{Source: o}, Version{Scope: keyScope, Number: admittedBy})
 	memory := []byte("acme/table/rows/1/p")
-	must.Get(checker.Execute(t.Context(), set, o, &partition.Command{Effect: partition.Writes}, partition.Request{Key: memory, Recycle: memory}))
+	must.Get(checker.Execute(t.Context(), set, o, &partition.Command{Effect: partition.Writes}, &partition.Request{Key: memory, Recycle: memory}))
 	return checker, set
 }
 
@@ -86,7 +86,7 @@ func TestCommandsThatAreRejectedTogetherShareARefusalOrLeaveInTime(t *testing.T)
 		checker := NewChecker(o, clock.NewDeadline(clock.Source{}))
 		set.Add(&Credential{Source: source}, Version{Scope: keyScope, Number: 1})
 		send := func(ctx context.Context) error {
-			_, err := checker.Execute(ctx, set, o, access.EmptyRead, partition.Request{Key: []byte("acme")})
+			_, err := checker.Execute(ctx, set, o, access.EmptyRead, &partition.Request{Key: []byte("acme")})
 			return err
 		}
 		var commands sync.WaitGroup

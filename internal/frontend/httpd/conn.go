@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"strake/internal/admission"
+	"strake/internal/experiment"
 	"strake/internal/loop"
+	"strake/internal/prefetch"
 	"strake/internal/socket"
 )
 
@@ -83,6 +85,7 @@ func (c *conn) start(serve func(loop.Stay)) {
 		return
 	}
 	c.coroutine.Init(loop.Shared(), loop.Intake, serve)
+	c.coroutine.AlwaysUses(prefetch.Of(c), prefetch.Of(c.member), watched.Memory())
 	c.stream = socket.NewStream(c.Conn)
 	// The rest of a request is often a packet behind. A client that is slow to read is rare, and its guards may block.
 	watched.BeforeWaiting(func() bool { return c.caller.stay.Suspend() }, func() bool { c.caller.stay.Leave(); return false })
@@ -101,6 +104,9 @@ func (c *conn) await() error {
 	if c.ending.Load() {
 		return net.ErrClosed
 	}
+	if c.in == nil && c.stream != nil && !c.stream.MayRead() && experiment.Built && direct.On() {
+		return c.idle()
+	}
 	if c.in == nil {
 		c.in = readers.Get().(*bufio.Reader)
 		c.in.Reset(c)
@@ -114,10 +120,22 @@ func (c *conn) await() error {
 	c.peeking = true
 	err := awaitRequest(c.in)
 	c.peeking = false
-	if err == errIdle && !c.caller.stay.Now().Before(c.idleUntil) {
-		return os.ErrDeadlineExceeded
+	if err == errIdle {
+		return c.idle()
 	}
 	return err
+}
+
+var direct = experiment.New("direct")
+var inPlace = experiment.New("in-place")
+var lendTurns = experiment.New("lend-turns")
+
+// idle is await's error when there is nothing to read.
+func (c *conn) idle() error {
+	if c.caller.stay.Now().Before(c.idleUntil) {
+		return errIdle
+	}
+	return os.ErrDeadlineExceeded
 }
 
 // park leaves an idle connection with no buffer, until it has something to read or has been idle for too long.
@@ -126,10 +144,13 @@ func (c *conn) park() {
 	c.coroutine.WakeBy(c.idleUntil)
 }
 
+// returnReader keeps one that has bytes in it. Few readers are then in use, and those stay in the caches.
 func (c *conn) returnReader() {
-	c.in.Reset(nil)
-	readers.Put(c.in)
-	c.in = nil
+	if c.in != nil && c.in.Buffered() == 0 {
+		c.in.Reset(nil)
+		readers.Put(c.in)
+		c.in = nil
+	}
 }
 
 // markBusy reports whether a request that has arrived may still be answered.

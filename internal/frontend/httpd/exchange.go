@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"strake/internal/buffer"
+	"strake/internal/experiment"
 	"strake/internal/limits"
+	"strake/internal/prefetch"
 )
 
 // scratchBytes is the buffer in which a head is read, or an answer put together. It is borrowed only for that
@@ -55,6 +57,7 @@ func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 	defer x.claims.release()
 	defer x.Reservation().close()
 	c.caller.begin()
+	c.caller.stay.Uses(prefetch.Of(x))
 
 	err := x.receive()
 	x.Began = c.caller.stay.Now()
@@ -79,12 +82,23 @@ func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 func (x *Exchange) receive() (err error) {
 	c := x.conn
 	c.midRequest = true
-	head, err := appendLines(buffer.Get(scratchBytes)[:0], c.in, x.claimLongHead)
+	var head string
+	if experiment.Built && inPlace.On() {
+		head, err = readLines(c.in, x.claimLongHead)
+	} else {
+		var b []byte
+		b, err = appendLines(buffer.Get(scratchBytes)[:0], c.in, x.claimLongHead)
+		head = string(b)
+		buffer.Put(b)
+	}
 	if err != nil {
 		return cutShort(err)
 	}
-	line, headers, err := cutRequestLine(string(head)) // That string holds all that the fields refer to.
-	buffer.Put(head)
+	if experiment.Built && following.On() {
+		prefetch.OfString(head).Following().Fetch()
+	}
+	c.caller.stay.Uses(prefetch.OfString(head[:min(len(head), 128)]))
+	line, headers, err := cutRequestLine(head) // That string holds all that the fields refer to.
 	if err != nil {
 		return err
 	}
@@ -98,7 +112,7 @@ func (x *Exchange) receive() (err error) {
 	}
 
 	x.ContentLength, x.Lengthless, x.persistence = f.length, f.lengthless, f.persistence
-	if f.length == 0 && c.in.Buffered() == 0 {
+	if f.length == 0 {
 		c.returnReader()
 	}
 	x.upload = upload{conn: c, stream: c.in, length: f.length, pace: pace{x: x}, guards: &x.guards}
@@ -183,3 +197,5 @@ func (x *Exchange) Prolong() {
 		x.conn.caller.prolong()
 	}
 }
+
+var following = experiment.New("following")

@@ -55,6 +55,63 @@ func appendLines(dst []byte, in *bufio.Reader, long func() error) ([]byte, error
 	}
 }
 
+// readLines reads up to and including an empty line. It calls long, if that is set, as the lines grow beyond the reader's buffer.
+// They are checked where they were read, and copied once if they arrived together.
+func readLines(in *bufio.Reader, long func() error) (string, error) {
+	var earlier []byte
+	var line partialLine
+	for {
+		if _, err := in.Peek(1); err != nil {
+			return "", err
+		}
+		part, _ := in.Peek(in.Buffered())
+		n, ended, malformed := line.scan(part)
+		_, _ = in.Discard(n) // They have just been seen, and stay where they are until the next read.
+		if len(earlier)+n > MaxHeadBytes {
+			return "", ErrHeadTooLong
+		}
+		if len(earlier)+n >= in.Size() && long != nil {
+			if err := long(); err != nil {
+				return "", err
+			}
+		}
+		switch {
+		case malformed:
+			return "", ErrMalformed
+		case !ended:
+			earlier = append(earlier, part...)
+		case earlier == nil:
+			return string(part[:n]), nil
+		default:
+			return string(append(earlier, part[:n]...)), nil
+		}
+	}
+}
+
+// partialLine is as much of a line as has been scanned.
+type partialLine struct {
+	length int
+	last   byte
+}
+
+// scan returns how much of b comes up to the end of an empty or malformed line, or all of it if there is none.
+func (l *partialLine) scan(b []byte) (n int, ended, malformed bool) {
+	for n < len(b) {
+		text, _, whole := bytes.Cut(b[n:], []byte{'\n'})
+		if n += len(text); len(text) > 0 {
+			l.length, l.last = l.length+len(text), text[len(text)-1]
+		}
+		if !whole {
+			break
+		}
+		if n++; l.length == 1 || l.last != '\r' {
+			return n, true, l.last != '\r' // A proxy might not take a bare LF for the end of a line.
+		}
+		*l = partialLine{}
+	}
+	return n, false, false
+}
+
 // awaitRequest returns once a request has begun to arrive. Some clients follow a body with an empty line.
 func awaitRequest(in *bufio.Reader) error {
 	const maxBlankBytes = 4

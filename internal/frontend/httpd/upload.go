@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"strake/internal/experiment"
 )
 
 // How the reading of a body fails.
@@ -37,6 +39,9 @@ func (u *upload) Read(b []byte) (n int, err error) {
 		return 0, io.EOF
 	case 0 <= u.length && u.length <= SmallBodyBytes:
 		n, err = u.stream.Read(b)
+		if u.received+int64(n) == u.length && u.pace.x != nil && experiment.Built && inPlace.On() {
+			u.pace.x.conn.returnReader()
+		}
 	default:
 		began := time.Now()
 		n, err = u.timeout.transfer(u.conn.SetReadDeadline, u.stream.Read, b)

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/trace"
 	"strake/internal/traffic"
 )
@@ -30,6 +31,11 @@ func (l *Labels) Set(operation, resource string) {
 	}
 }
 
+// loggedPath is searched for a signature only if it is recorded, which few are.
+type loggedPath string
+
+func (p *loggedPath) String() string { return withoutSignature(string(*p)) }
+
 // count comes before the response is sent, so that a client which has its answer finds it counted.
 func (s *Server) count(c *call, took time.Duration) {
 	r, w, n := &c.request, &c.response, &c.counted
@@ -42,7 +48,10 @@ func (s *Server) count(c *call, took time.Duration) {
 	}
 	n.Service, n.Operation, n.Account, n.Resource = string(r.Service), r.Labels.operation, r.Account, r.Labels.resource
 	n.Began, n.Took, n.Status, n.BytesIn, n.BytesOut = r.exchange.HeadRead(), max(0, took), w.status(), r.exchange.Received(), 0
-	n.ID, n.Method, n.Path, n.Code, n.Client, n.Trace = r.ID, r.Method, withoutSignature(r.RawPath), w.code, r.Peer, r.state.Trace
+	n.ID, n.Method, n.Path, n.Code, n.Client, n.Trace = r.ID, r.Method, (*loggedPath)(&r.RawPath), w.code, r.Peer, r.state.Trace
+	if !(experiment.Built && redacting.On()) {
+		_ = n.Path.String()
+	}
 	if w.download == nil && r.Method != http.MethodHead {
 		n.BytesOut = int64(len(w.content()))
 	}

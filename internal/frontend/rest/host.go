@@ -3,6 +3,8 @@ package rest
 import (
 	"net/http"
 	"strings"
+
+	"strake/internal/experiment"
 )
 
 // dataLakeLabel is the Data Lake API's place in a host's name, as in acme.dfs.example.com.
@@ -13,6 +15,9 @@ var HostLabels = []string{string(Blob), string(Queue), string(Table), dataLakeLa
 
 // cutHost returns the first two labels of a host that has more, as Azure's own do. Case does not count in a host's name.
 func cutHost(host string) (account, label string) {
+	if dot := strings.IndexByte(host, '.'); experiment.Built && lookups.On() && (dot < 0 || dot+1 < len(host) && host[dot+1] <= '9') { // It is an address, and names no service.
+		return "", ""
+	}
 	account, domain, _ := strings.Cut(strings.ToLower(host), ".")
 	if label, _, more := strings.Cut(domain, "."); more {
 		return account, label

@@ -15,12 +15,15 @@ import (
 	"strake/internal/accesslog"
 	"strake/internal/experiment"
 	"strake/internal/frontend/httpd"
+	"strake/internal/prefetch"
 	"strake/internal/traffic"
 )
 
 const (
 	logLinesPerSecond = 2
 	logBurstLines     = 20
+
+	usualHeaders = 8 // Of a response.
 )
 
 // Server has the three services answer the requests of an HTTP server.
@@ -71,6 +74,11 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 		exchange: x, state: newState(x.TimeLimitFromArrival(), x.Client(), x.Reservation()), body: x.Body(),
 	}
 	r.takeHostFrom(x.Target)
+	if experiment.Built && lookups.On() {
+		r.index = indexOf(r.Headers)
+	}
+	r.state.stay.Uses(prefetch.Of(c))
+	r.state.stay.Uses(prefetch.OfSlice(w.headers[:min(cap(w.headers), usualHeaders)]))
 	service = service.Addressed(r)
 	r.Service = service.Kind
 	if x.Malformed != nil {
@@ -81,6 +89,9 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 
 	now := r.state.stay.Now()
 	w.SetHeader("Server", "Strake")
+	if experiment.Built && lookups.On() {
+		noteTime(now)
+	}
 	w.SetTime("Date", now)
 	s.count(c, now.Sub(x.HeadRead()))
 	answer := w.answer()
@@ -96,3 +107,5 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	w.Reset()
 	s.calls.Put(c)
 }
+
+var lookups, following, redacting = experiment.New("lookups"), experiment.New("following"), experiment.New("redact")

@@ -3,10 +3,12 @@ package rest
 import (
 	"context"
 
+	"strake/internal/experiment"
 	"strake/internal/frontend/credential"
 	"strake/internal/frontend/httpd"
 	"strake/internal/loop"
 	"strake/internal/partition"
+	"strake/internal/prefetch"
 	"strake/internal/trace"
 )
 
@@ -73,6 +75,10 @@ func newState(limit context.Context, client *httpd.Client, memory *httpd.Reserva
 	both.state.Credentials, both.state.Trace = &both.credentials, &both.trace
 	if client != nil {
 		both.state.stay = client.Stay()
+		both.state.stay.Uses(prefetch.Of(both))
+		if experiment.Built && following.On() {
+			prefetch.Of(both).Following().Fetch()
+		}
 	}
 	return &both.state
 }

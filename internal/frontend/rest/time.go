@@ -2,7 +2,10 @@ package rest
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"strake/internal/experiment"
 )
 
 const (
@@ -10,8 +13,26 @@ const (
 	isoTimeLayout  = "2006-01-02T15:04:05.0000000Z"
 )
 
+// second is an instant and its text as an HTTP date.
+type second struct {
+	unix int64
+	text string
+}
+
+// present is the second of the latest response. Nearly every date that is read or written is that one.
+var present atomic.Pointer[second]
+
+func noteTime(now time.Time) {
+	if known := present.Load(); known == nil || known.unix != now.Unix() {
+		present.Store(&second{now.Unix(), string(AppendTime(nil, now))})
+	}
+}
+
 // AppendTime appends t as HTTP writes dates. Its year must have four digits.
 func AppendTime(b []byte, t time.Time) []byte {
+	if known := present.Load(); known != nil && known.unix == t.Unix() && experiment.Built && lookups.On() {
+		return append(b, known.text...)
+	}
 	t = t.UTC()
 	year, month, day := t.Date()
 	hour, minute, second := t.Clock()
@@ -29,6 +50,9 @@ func appendTwoDigits(b []byte, n int) []byte { return append(b, byte('0'+n/10), 
 // ParseTime reads a date as HTTP writes it, or as some clients do. It refuses the name of any other zone,
 // which says nothing certain about its offset, and which time.Parse would take for UTC.
 func ParseTime(text string) (t time.Time, ok bool) {
+	if known := present.Load(); known != nil && known.text == text && experiment.Built && lookups.On() {
+		return time.Unix(known.unix, 0).UTC(), true
+	}
 	if t, ok = parseHTTPTime(text); ok {
 		return t, true
 	}

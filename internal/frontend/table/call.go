@@ -6,8 +6,10 @@ import (
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/rest"
 	"strake/internal/frontend/table/odata"
+	"strake/internal/loop"
 	"strake/internal/object/catalog"
 	"strake/internal/object/table"
+	"strake/internal/prefetch"
 )
 
 const (
@@ -43,6 +45,7 @@ func newCall(catalog *catalog.Catalog, authorizer *auth.Authorizer, grant auth.G
 	c.catalog, c.auth, c.grant, c.w, c.r = catalog, authorizer, grant, w, r
 	c.text = append(r.AppendEndpoint(c.text), '/')
 	c.encoder = odata.Encoder{Root: c.text, Account: r.Account}
+	loop.StayOf(r.Context()).Uses(prefetch.Of(c))
 	return c
 }
 

@@ -1,0 +1,8 @@
+//go:build !amd64
+
+package prefetch
+
+func fetch(_, _ uintptr) {}
+
+// Goroutine returns the empty Region on this processor.
+func Goroutine() Region { return Region{} }

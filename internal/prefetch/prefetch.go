@@ -1,0 +1,47 @@
+// Package prefetch has the processor fetch memory that will soon be used. Twenty cache lines that are asked for
+// together arrive in the time that two take in turn. It does nothing except on amd64. See journal/front-end-path.md.
+package prefetch
+
+import (
+	"math"
+	"unsafe"
+)
+
+// Region is some memory. It is only a hint: it keeps nothing alive, and is never read or written. So any
+// address will do, as will a Region that was being changed while it was copied. The zero Region is empty.
+type Region struct {
+	from  uintptr
+	bytes uint16
+}
+
+func at(p unsafe.Pointer, bytes uintptr) Region {
+	return Region{uintptr(p), uint16(min(bytes, math.MaxUint16))}
+}
+
+// Of returns the memory of *p.
+func Of[T any](p *T) Region { return at(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// OfSlice returns the memory of s, up to its length.
+func OfSlice[T any](s []T) Region {
+	var element T
+	return at(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(element))
+}
+
+// OfString returns the memory of s.
+func OfString(s string) Region { return at(unsafe.Pointer(unsafe.StringData(s)), uintptr(len(s))) }
+
+// Frames returns the part of a stack from just below inner up to outer, which are variables of two calls on it.
+// If the stack has moved since outer was taken, the result is merely too long.
+func Frames(inner, outer Region) Region {
+	const callees, most = 256, 8 << 10
+	return Region{inner.from - callees, uint16(callees + min(outer.from-inner.from, most))}
+}
+
+// As returns so many bytes from the start of r, for a field that begins a larger structure.
+func (r Region) As(bytes uintptr) Region { return Region{r.from, uint16(bytes)} }
+
+// Following is for an object that has just been allocated. The next ones of its size will nearly always lie behind it, in memory that no cache has.
+func (r Region) Following() Region { return Region{r.from + uintptr(r.bytes), 2 * r.bytes} }
+
+// Fetch asks for the memory, as for writing. It does not wait.
+func (r Region) Fetch() { fetch(r.from, r.from+uintptr(r.bytes)) }
