@@ -26,6 +26,7 @@ type Pool struct {
 	size      int64
 	lent      atomic.Int64
 	overdrawn atomic.Bool // Free is negative.
+	halfTaken atomic.Bool // Less than half is free.
 	ledger    *ledger
 
 	mu      wait.SpinMutex
@@ -216,6 +217,7 @@ func (p *Pool) take(work *Work) Permit {
 func (p *Pool) count(h Permit, change int64) {
 	p.free -= change
 	p.overdrawn.Store(p.free < 0)
+	p.halfTaken.Store(p.free < p.size/2)
 	add(p.tenants, h.tenant, change)
 	add(p.groups, group{h.tenant, h.group}, change)
 	if h.size != 0 {

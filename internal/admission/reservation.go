@@ -41,6 +41,7 @@ func (p *Pool) AwaitReservation(ctx context.Context, work Work) (Reservation, er
 
 // MayBeCut is for work that keeps r for long, and can be broken off without harm. Until its group holds nothing,
 // the pool may call cut, more than once. That must not block, and must soon lead to r being given back.
+// A loan is never cut, since it takes nothing that others could wait for.
 func (r *Reservation) MayBeCut(cut func()) {
 	if p := r.hold.pool; r.hold.amount > 0 && !r.hold.lent {
 		p.mu.Lock()
@@ -84,46 +85,36 @@ func (p *Pool) grow(r *Reservation, work Work, ifIdle bool) bool {
 	if bytes <= r.bytes {
 		return true
 	}
-	if r.bytes == 0 && experiment.Built && lendAnswers.On() && bytes <= 512<<10 && !p.overdrawn.Load() {
-		if hold, lent := p.lend(bytes); lent {
-			*r = Reservation{hold, bytes}
+	if r.bytes == 0 && !p.halfTaken.Load() && experiment.Built && lendAnswers.On() { // Then nobody is waiting.
+		if loan, ok := p.lendIfModest(&work); ok {
+			*r = Reservation{loan, bytes}
 			return true
 		}
 	}
-	if r.hold.lent {
-		lent := *r
-		*r = Reservation{}
-		if !p.growUnlent(r, work, ifIdle) {
-			*r = lent
-			return false
-		}
-		lent.hold.Release()
-		return true
-	}
-	return p.growUnlent(r, work, ifIdle)
-}
-
-var lendAnswers = experiment.New("lend-answers")
-
-func (p *Pool) growUnlent(r *Reservation, work Work, ifIdle bool) bool {
-	bytes := work.Cost
-	if r.bytes > 0 {
-		work.Tenant, work.Group, work.Flow = r.hold.tenant, r.hold.group, r.hold.flow
+	var counted Permit
+	if r.bytes > 0 && !r.hold.lent {
+		counted = r.hold
+		work.Tenant, work.Group, work.Flow = counted.tenant, counted.group, counted.flow
 	}
 	work = p.asRoom(work)
-	work.Cost -= r.hold.amount
+	work.Cost -= counted.amount
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	overtakes := r.bytes == 0 && p.wouldOvertake(&work) || ifIdle && p.queue.Next() != nil
 	if work.Cost > 0 && (!p.fits(&work) || overtakes || ifIdle && p.free-work.Cost < p.size/2) {
 		return false
 	}
-	work.Cost += r.hold.amount
+	work.Cost += counted.amount
 	hold := p.take(&work) // All of it counts in its new SizeClass.
-	p.count(r.hold, -r.hold.amount)
+	p.count(counted, -counted.amount)
+	if r.hold.lent {
+		r.hold.Release()
+	}
 	*r = Reservation{hold, bytes}
 	return true
 }
+
+var lendAnswers = experiment.New("lend-answers")
 
 // Shrink gives back all but so many bytes.
 func (r *Reservation) Shrink(bytes int64) {

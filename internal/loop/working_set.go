@@ -12,6 +12,7 @@ var prefetching = experiment.New("prefetch")
 type workingSet struct {
 	count, kept int // The first regions are kept when the body returns.
 	frames      prefetch.Region
+	stack       prefetch.Stack
 	regions     [14]prefetch.Region
 }
 
@@ -23,7 +24,7 @@ func (w *workingSet) add(r prefetch.Region) {
 	}
 }
 
-func (w *workingSet) endStay() { w.count, w.frames = w.kept, prefetch.Region{} }
+func (w *workingSet) endStay() { w.count, w.frames = w.kept, prefetch.Region{}; w.stack.Forget() }
 
 // fetch does nothing if w is nil. The coroutine may be running elsewhere and changing the set, which only spoils a hint.
 //
@@ -33,7 +34,11 @@ func (w *workingSet) fetch() {
 		for _, r := range w.regions[:w.count] {
 			r.Fetch()
 		}
-		w.frames.Fetch()
+		if experiment.Built && returns.On() {
+			w.stack.Fetch()
+		} else {
+			w.frames.Fetch()
+		}
 	}
 }
 
@@ -51,3 +56,5 @@ func (s Stay) Uses(r prefetch.Region) {
 		s.coroutine.working.add(r)
 	}
 }
+
+var returns = experiment.New("returns")

@@ -2,6 +2,9 @@ package prefetch
 
 func fetch(from, to uintptr)
 
+//go:noescape
+func frames(offsets *[maxFrames]uint16) (innermost uintptr, count int)
+
 func goroutine() uintptr
 
 // Goroutine returns the runtime's record of the calling goroutine, which a switch to its stack reads.

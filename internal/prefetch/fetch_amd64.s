@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // func fetch(from, to uintptr)
@@ -21,4 +22,26 @@ done:
 TEXT ·goroutine(SB), NOSPLIT, $0-8
 	MOVQ (TLS), AX
 	MOVQ AX, ret+0(FP)
+	RET
+
+// func frames(offsets *[maxFrames]uint16) (innermost uintptr, count int)
+TEXT ·frames(SB), NOSPLIT|NOFRAME, $0-24
+	MOVQ offsets+0(FP), DI
+	MOVQ BP, innermost+8(FP)
+	MOVQ BP, AX
+	XORQ CX, CX
+
+next:
+	MOVQ AX, BX
+	SUBQ BP, BX
+	CMPQ BX, $0xffff // The chain ends in zero, which is further away than any frame.
+	JHI  done
+	MOVW BX, (DI)(CX*2)
+	MOVQ (AX), AX
+	INCQ CX
+	CMPQ CX, $const_maxFrames
+	JLT  next
+
+done:
+	MOVQ CX, count+16(FP)
 	RET

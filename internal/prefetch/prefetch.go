@@ -33,7 +33,7 @@ func OfString(s string) Region { return at(unsafe.Pointer(unsafe.StringData(s)),
 // Frames returns the part of a stack from just below inner up to outer, which are variables of two calls on it.
 // If the stack has moved since outer was taken, the result is merely too long.
 func Frames(inner, outer Region) Region {
-	const callees, most = 256, 8 << 10
+	const callees, most = 256, 12 << 10
 	return Region{inner.from - callees, uint16(callees + min(outer.from-inner.from, most))}
 }
 
@@ -45,3 +45,34 @@ func (r Region) Following() Region { return Region{r.from + uintptr(r.bytes), 2 
 
 // Fetch asks for the memory, as for writing. It does not wait.
 func (r Region) Fetch() { fetch(r.from, r.from+uintptr(r.bytes)) }
+
+const maxFrames = 40
+
+// Stack is where the calls of a goroutine will return to. Like a Region it is only a hint, and its zero value is empty.
+type Stack struct {
+	innermost uintptr
+	count     int
+	offsets   [maxFrames]uint16
+}
+
+// Note records the caller's stack.
+func (s *Stack) Note() { s.innermost, s.count = frames(&s.offsets) }
+
+// Forget empties it.
+func (s *Stack) Forget() { s.count = 0 }
+
+// Fetch asks for the lines around each return address, where the registers were saved. Most of the rest of a frame is dead after a call.
+//
+//go:norace
+func (s *Stack) Fetch() {
+	const below, above, callees = 64, 48, 256
+	next := s.innermost - callees
+	for i, offset := range s.offsets[:s.count] {
+		at := s.innermost + uintptr(offset)
+		if i > 0 {
+			next = max(next, at-below)
+		}
+		fetch(next, at+above)
+		next = (at + above + 63) &^ 63
+	}
+}

@@ -67,6 +67,7 @@ type conn struct {
 	epoll         *loop.Epoll
 	local, remote net.Addr
 
+	stream           adoptedStream // It lies here so that it is fetched with the rest.
 	reading, writing direction
 	ending           atomic.Bool // The peer has closed its side, so a short read may not be the last.
 	closed           atomic.Bool

@@ -23,7 +23,10 @@ type adoptedStream struct {
 	inner *conn
 }
 
-func (c *conn) streamThrough(outer net.Conn) Stream { return &adoptedStream{outer, c} }
+func (c *conn) streamThrough(outer net.Conn) Stream {
+	c.stream = adoptedStream{outer, c}
+	return &c.stream
+}
 
 func (s *adoptedStream) Notify(readable, writable *loop.Task) {
 	s.inner.reading.task.Store(readable)

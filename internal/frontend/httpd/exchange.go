@@ -49,10 +49,7 @@ type Exchange struct {
 // whether the connection may carry another.
 func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 	x := s.exchanges.Get().(*Exchange)
-	*x = Exchange{
-		Headers: x.Headers[:0], Peer: c.peer, TLS: s.tls != nil,
-		server: s, conn: c, claims: claims{holds: x.claims.holds[:0]},
-	}
+	x.reset(s, c)
 	defer s.exchanges.Put(x)
 	defer x.claims.release()
 	defer x.Reservation().close()
@@ -76,6 +73,14 @@ func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 	x.Reservation().open(s.answers, x.bulk(0))
 	handle(x)
 	return x.persistence != closes
+}
+
+// reset assigns no literal with fields, which would be built in the caller's frame and then copied.
+func (x *Exchange) reset(s *Server, c *conn) {
+	headers, holds := x.Headers[:0], x.claims.holds[:0]
+	*x = Exchange{}
+	x.Headers, x.claims.holds = headers, holds
+	x.server, x.conn, x.Peer, x.TLS = s, c, c.peer, s.tls != nil
 }
 
 // receive reads a request's head, and waits for its body too if that is small.

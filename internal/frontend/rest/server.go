@@ -67,14 +67,9 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	experiment.PlantCosts()
 	c := s.calls.Get().(*call)
 	r, w := &c.request, &c.response
-	var id [GUIDBytes]byte
-	*r = Request{
-		Service: service.Kind, Method: x.Method, Version: LatestVersion, ID: string(s.appendRequestID(id[:0])),
-		Headers: x.Headers, Params: r.Params[:0], ContentLength: x.ContentLength, Peer: s.TrustedProxies.Client(x.Peer, x.Headers), TLS: x.TLS,
-		exchange: x, state: newState(x.TimeLimitFromArrival(), x.Client(), x.Reservation()), body: x.Body(),
-	}
+	s.begin(r, service.Kind, x)
 	r.takeHostFrom(x.Target)
-	if experiment.Built && lookups.On() {
+	if experiment.Built && index.On() {
 		r.index = indexOf(r.Headers)
 	}
 	r.state.stay.Uses(prefetch.Of(c))
@@ -108,4 +103,15 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	s.calls.Put(c)
 }
 
+// begin makes r the request of x. It assigns no literal with fields, which would be built on the stack and then copied.
+func (s *Server) begin(r *Request, service Kind, x *httpd.Exchange) {
+	var id [GUIDBytes]byte
+	params := r.Params[:0]
+	*r = Request{}
+	r.Service, r.Method, r.Version, r.ID = service, x.Method, LatestVersion, string(s.appendRequestID(id[:0]))
+	r.Headers, r.Params, r.ContentLength, r.Peer, r.TLS = x.Headers, params, x.ContentLength, s.TrustedProxies.Client(x.Peer, x.Headers), x.TLS
+	r.exchange, r.state, r.body = x, newState(x.TimeLimitFromArrival(), x.Client(), x.Reservation()), x.Body()
+}
+
+var index = experiment.New("index")
 var lookups, following, redacting = experiment.New("lookups"), experiment.New("following"), experiment.New("redact")
