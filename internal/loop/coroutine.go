@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/prefetch"
 )
 
@@ -107,9 +106,6 @@ func (s Stay) Leave() {
 func (s Stay) Suspend() bool {
 	if !s.OnLoop() {
 		return false
-	}
-	if experiment.Built && returns.On() {
-		s.coroutine.working.stack.Note()
 	}
 	var here byte
 	s.coroutine.working.frames = prefetch.Frames(prefetch.Of(&here), s.coroutine.stack.outermost)

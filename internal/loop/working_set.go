@@ -12,7 +12,6 @@ var prefetching = experiment.New("prefetch")
 type workingSet struct {
 	count, kept int // The first regions are kept when the body returns.
 	frames      prefetch.Region
-	stack       prefetch.Stack
 	regions     [14]prefetch.Region
 }
 
@@ -24,7 +23,7 @@ func (w *workingSet) add(r prefetch.Region) {
 	}
 }
 
-func (w *workingSet) endStay() { w.count, w.frames = w.kept, prefetch.Region{}; w.stack.Forget() }
+func (w *workingSet) endStay() { w.count, w.frames = w.kept, prefetch.Region{} }
 
 // fetch does nothing if w is nil. The coroutine may be running elsewhere and changing the set, which only spoils a hint.
 //
@@ -34,8 +33,8 @@ func (w *workingSet) fetch() {
 		for _, r := range w.regions[:w.count] {
 			r.Fetch()
 		}
-		if experiment.Built && returns.On() {
-			w.stack.Fetch()
+		if experiment.Built && shallow.On() {
+			w.frames.As(min(w.frames.Len(), 4096)).Fetch()
 		} else {
 			w.frames.Fetch()
 		}
@@ -57,4 +56,4 @@ func (s Stay) Uses(r prefetch.Region) {
 	}
 }
 
-var returns = experiment.New("returns")
+var shallow = experiment.New("shallow")

@@ -2,9 +2,6 @@ package prefetch
 
 func fetch(from, to uintptr)
 
-//go:noescape
-func frames(offsets *[maxFrames]uint16) (innermost uintptr, count int)
-
 func goroutine() uintptr
 
 // Goroutine returns the runtime's record of the calling goroutine, which a switch to its stack reads.
@@ -12,3 +9,5 @@ func Goroutine() Region {
 	const aboutItsSize = 448
 	return Region{goroutine(), aboutItsSize}
 }
+
+func fetch2(from, to uintptr)

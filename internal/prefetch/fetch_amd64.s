@@ -1,4 +1,3 @@
-#include "go_asm.h"
 #include "textflag.h"
 
 // func fetch(from, to uintptr)
@@ -24,24 +23,20 @@ TEXT ·goroutine(SB), NOSPLIT, $0-8
 	MOVQ AX, ret+0(FP)
 	RET
 
-// func frames(offsets *[maxFrames]uint16) (innermost uintptr, count int)
-TEXT ·frames(SB), NOSPLIT|NOFRAME, $0-24
-	MOVQ offsets+0(FP), DI
-	MOVQ BP, innermost+8(FP)
-	MOVQ BP, AX
-	XORQ CX, CX
+// func fetch2(from, to uintptr)
+TEXT ·fetch2(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), AX
+	MOVQ to+8(FP), BX
+	ANDQ $-64, AX
+	SUBQ AX, BX // A count of bytes cannot wrap round, as the addresses could.
+	JLE  done
 
 next:
-	MOVQ AX, BX
-	SUBQ BP, BX
-	CMPQ BX, $0xffff // The chain ends in zero, which is further away than any frame.
-	JHI  done
-	MOVW BX, (DI)(CX*2)
-	MOVQ (AX), AX
-	INCQ CX
-	CMPQ CX, $const_maxFrames
-	JLT  next
+	PREFETCHT1 (AX)
+	ADDQ $64, AX
+	SUBQ $64, BX
+	JGT  next
 
 done:
-	MOVQ CX, count+16(FP)
 	RET
+

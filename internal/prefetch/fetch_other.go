@@ -4,7 +4,7 @@ package prefetch
 
 func fetch(_, _ uintptr) {}
 
-func frames(*[maxFrames]uint16) (innermost uintptr, count int) { return 0, 0 }
-
 // Goroutine returns the empty Region on this processor.
 func Goroutine() Region { return Region{} }
+
+func fetch2(_, _ uintptr) {}

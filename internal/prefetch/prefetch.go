@@ -5,6 +5,8 @@ package prefetch
 import (
 	"math"
 	"unsafe"
+
+	"strake/internal/experiment"
 )
 
 // Region is some memory. It is only a hint: it keeps nothing alive, and is never read or written. So any
@@ -40,39 +42,15 @@ func Frames(inner, outer Region) Region {
 // As returns so many bytes from the start of r, for a field that begins a larger structure.
 func (r Region) As(bytes uintptr) Region { return Region{r.from, uint16(bytes)} }
 
-// Following is for an object that has just been allocated. The next ones of its size will nearly always lie behind it, in memory that no cache has.
-func (r Region) Following() Region { return Region{r.from + uintptr(r.bytes), 2 * r.bytes} }
-
 // Fetch asks for the memory, as for writing. It does not wait.
-func (r Region) Fetch() { fetch(r.from, r.from+uintptr(r.bytes)) }
-
-const maxFrames = 40
-
-// Stack is where the calls of a goroutine will return to. Like a Region it is only a hint, and its zero value is empty.
-type Stack struct {
-	innermost uintptr
-	count     int
-	offsets   [maxFrames]uint16
-}
-
-// Note records the caller's stack.
-func (s *Stack) Note() { s.innermost, s.count = frames(&s.offsets) }
-
-// Forget empties it.
-func (s *Stack) Forget() { s.count = 0 }
-
-// Fetch asks for the lines around each return address, where the registers were saved. Most of the rest of a frame is dead after a call.
-//
-//go:norace
-func (s *Stack) Fetch() {
-	const below, above, callees = 64, 48, 256
-	next := s.innermost - callees
-	for i, offset := range s.offsets[:s.count] {
-		at := s.innermost + uintptr(offset)
-		if i > 0 {
-			next = max(next, at-below)
-		}
-		fetch(next, at+above)
-		next = (at + above + 63) &^ 63
+func (r Region) Fetch() {
+	if experiment.Built && l2.On() {
+		fetch2(r.from, r.from+uintptr(r.bytes))
+		return
 	}
+	fetch(r.from, r.from+uintptr(r.bytes))
 }
+
+func (r Region) Len() uintptr { return uintptr(r.bytes) }
+
+var l2 = experiment.New("l2")

@@ -99,9 +99,6 @@ func (x *Exchange) receive() (err error) {
 	if err != nil {
 		return cutShort(err)
 	}
-	if experiment.Built && following.On() {
-		prefetch.OfString(head).Following().Fetch()
-	}
 	c.caller.stay.Uses(prefetch.OfString(head[:min(len(head), 128)]))
 	line, headers, err := cutRequestLine(head) // That string holds all that the fields refer to.
 	if err != nil {
@@ -202,5 +199,3 @@ func (x *Exchange) Prolong() {
 		x.conn.caller.prolong()
 	}
 }
-
-var following = experiment.New("following")

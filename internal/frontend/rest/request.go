@@ -66,7 +66,6 @@ type Request struct {
 	Parts  PartLog
 	Labels Labels
 
-	index         headerIndex
 	exchange      *httpd.Exchange // Nil in a test.
 	parent        *Request        // Set in a subrequest.
 	state         *State
@@ -109,9 +108,6 @@ func (r *Request) ListHeader(name string) (list string) {
 
 // lookupHeader is like Header, but tells an empty header from a missing one.
 func (r *Request) lookupHeader(name string) (value string, found bool) {
-	if r.index.lacks(r.Headers, name) {
-		return "", false
-	}
 	for i := range r.Headers {
 		if h := &r.Headers[i]; httpd.SameName(h.Name, name) {
 			return h.Value, true

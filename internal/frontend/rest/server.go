@@ -69,9 +69,6 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	r, w := &c.request, &c.response
 	s.begin(r, service.Kind, x)
 	r.takeHostFrom(x.Target)
-	if experiment.Built && index.On() {
-		r.index = indexOf(r.Headers)
-	}
 	r.state.stay.Uses(prefetch.Of(c))
 	r.state.stay.Uses(prefetch.OfSlice(w.headers[:min(cap(w.headers), usualHeaders)]))
 	service = service.Addressed(r)
@@ -113,5 +110,4 @@ func (s *Server) begin(r *Request, service Kind, x *httpd.Exchange) {
 	r.exchange, r.state, r.body = x, newState(x.TimeLimitFromArrival(), x.Client(), x.Reservation()), x.Body()
 }
 
-var index = experiment.New("index")
-var lookups, following, redacting = experiment.New("lookups"), experiment.New("following"), experiment.New("redact")
+var lookups, redacting = experiment.New("lookups"), experiment.New("redact")

@@ -3,7 +3,6 @@ package rest
 import (
 	"context"
 
-	"strake/internal/experiment"
 	"strake/internal/frontend/credential"
 	"strake/internal/frontend/httpd"
 	"strake/internal/loop"
@@ -76,9 +75,6 @@ func newState(limit context.Context, client *httpd.Client, memory *httpd.Reserva
 	if client != nil {
 		both.state.stay = client.Stay()
 		both.state.stay.Uses(prefetch.Of(both))
-		if experiment.Built && following.On() {
-			prefetch.Of(both).Following().Fetch()
-		}
 	}
 	return &both.state
 }
