@@ -322,6 +322,3 @@ func (c *Controller) refuse(e *Entry[Waiter], now time.Time) decision {
 	c.ledger.record("processors", &e.Work, now.Sub(e.Since), ErrOverloaded)
 	return decision{c.queue.Remove(e), ErrOverloaded}
 }
-
-// Backlogged reports whether requests are waiting.
-func (c *Controller) Backlogged() bool { return c.backlogged[Request].Load() }

@@ -238,6 +238,3 @@ func add[K comparable](held map[K]int64, key K, amount int64) {
 		held[key] = total
 	}
 }
-
-// Lent is how much is on loan.
-func (p *Pool) Lent() int64 { return p.lent.Load() }

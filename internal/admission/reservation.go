@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"time"
-
-	"strake/internal/experiment"
 )
 
 // cutAfter is how long work waits for a Reservation before a heavier tenant is made to give one up, and then another.
@@ -41,7 +39,7 @@ func (p *Pool) AwaitReservation(ctx context.Context, work Work) (Reservation, er
 
 // MayBeCut is for work that keeps r for long, and can be broken off without harm. Until its group holds nothing,
 // the pool may call cut, more than once. That must not block, and must soon lead to r being given back.
-// A loan is never cut, since it takes nothing that others could wait for.
+// What is lent is never cut, since it takes nothing that others could wait for.
 func (r *Reservation) MayBeCut(cut func()) {
 	if p := r.hold.pool; r.hold.amount > 0 && !r.hold.lent {
 		p.mu.Lock()
@@ -85,9 +83,9 @@ func (p *Pool) grow(r *Reservation, work Work, ifIdle bool) bool {
 	if bytes <= r.bytes {
 		return true
 	}
-	if r.bytes == 0 && !p.halfTaken.Load() && experiment.Built && lendAnswers.On() { // Then nobody is waiting.
-		if loan, ok := p.lendIfModest(&work); ok {
-			*r = Reservation{loan, bytes}
+	if r.bytes == 0 && !p.halfTaken.Load() { // Then nobody is waiting.
+		if grant, ok := p.lendIfModest(&work); ok {
+			*r = Reservation{grant, bytes}
 			return true
 		}
 	}
@@ -113,8 +111,6 @@ func (p *Pool) grow(r *Reservation, work Work, ifIdle bool) bool {
 	*r = Reservation{hold, bytes}
 	return true
 }
-
-var lendAnswers = experiment.New("lend-answers")
 
 // Shrink gives back all but so many bytes.
 func (r *Reservation) Shrink(bytes int64) {

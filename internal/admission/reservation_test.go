@@ -130,3 +130,32 @@ func TestWhatIsCutDoesNotAllGoToTheHeaviestsOwnQueue(t *testing.T) {
 		must.Get(p.AwaitReservation(ctx, Work{Tenant: "victim", Cost: 250}))
 	})
 }
+
+func TestSmallRoomsAreLentOnlyWhileHalfOfThePoolIsFree(t *testing.T) {
+	p := New().NewPool("memory", 1600)
+	small := func(cost int64) Work { return Work{Tenant: "account", Group: 1, Size: Small, Cost: cost} }
+	var first, second, third, large Reservation
+	step := func(name string, grew bool, lent, free int64) {
+		t.Helper()
+		if !grew || p.lent.Load() != lent || p.free != free {
+			t.Fatalf("%s: grew %t, with %d lent and %d free; want %d and %d", name, grew, p.lent.Load(), p.free, lent, free)
+		}
+	}
+	step("it is lent", p.Grow(&first, small(60)), 60, 1600)
+	first.MayBeCut(func() {})
+	step("beyond what is lent", p.Grow(&second, small(60)), 60, 1540)
+	first.Shrink(20)
+	step("what was lent is counted once it grows", p.Grow(&first, small(400)), 0, 1140)
+	step("another tenant", p.Grow(&large, Work{Tenant: "other", Cost: 400}), 0, 740)
+	if p.tenants["account"] != 460 {
+		t.Errorf("the tenants hold %v", p.tenants)
+	}
+	step("under pressure", p.Grow(&third, small(10)), 0, 730)
+	for _, r := range []*Reservation{&first, &second, &third, &large} {
+		r.Shrink(0)
+	}
+	step("afterwards", p.Grow(&first, small(10)), 10, 1600)
+	if first.Shrink(0); p.lent.Load() != 0 || len(p.tenants)+len(p.groups)+len(p.cuts) > 0 {
+		t.Errorf("still held: %d lent, %v, %v, %v", p.lent.Load(), p.tenants, p.groups, p.cuts)
+	}
+}

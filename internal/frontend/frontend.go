@@ -6,13 +6,11 @@
 package frontend
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -20,13 +18,11 @@ import (
 	"strake/internal/accesslog"
 	"strake/internal/admission"
 	"strake/internal/clock"
-	"strake/internal/experiment"
 	"strake/internal/format"
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/blob"
 	"strake/internal/frontend/datalake"
 	"strake/internal/frontend/httpd"
-	"strake/internal/frontend/properties"
 	"strake/internal/frontend/queue"
 	"strake/internal/frontend/rest"
 	"strake/internal/frontend/table"
@@ -131,7 +127,7 @@ func (f *Frontend) services() map[rest.Kind]*rest.Service {
 		table.New(table.Config{Auth: f.auth, Catalog: f.catalogs[rest.Table]}),
 	} {
 		service.Others = all
-		all[service.Kind] = new(f.withWrappers(service))
+		all[service.Kind] = new(f.withCommonParts(service))
 	}
 	return all
 }
@@ -158,53 +154,3 @@ func (f *Frontend) Stats() map[rest.Kind]traffic.Stats {
 
 // Meter counts the front-end's requests.
 func (f *Frontend) Meter() *traffic.Meter { return f.server.Meter }
-
-var flat = experiment.New("flat")
-
-func (f *Frontend) withWrappers(service rest.Service) rest.Service {
-	new := f.withCommonParts(service).Handle
-	accounts := account.Registry{Executor: f.config.Executor, Configured: f.config.Accounts}
-	common, own := properties.New(service.Kind, accounts, f.auth), service.Handle
-	service.Finish = common.AddCORSHeaders
-	handle := func(w *rest.Response, r *rest.Request) error {
-		r.Credentials().Clear() // A request that found no memory for its answer is handled again.
-		common.LookUpCORS(r)
-		common.ApplyDefaultVersion(r)
-		if properties.Addresses(r) {
-			return common.Handle(w, r)
-		}
-		err := own(w, r)
-		if err == nil && changesRules(r) { // This front-end need not wait to be told by an owner.
-			name, _, _ := strings.Cut(r.Path, "/")
-			f.auth.Forget(r, name)
-		}
-		return err
-	}
-	confirming := f.confirmingCredentials(handle, service.Codes)
-	explaining := func(w *rest.Response, r *rest.Request) error { return f.auth.ExplainToAnonymous(r, confirming(w, r)) }
-	old := f.mindingSites(explaining, service.Codes)
-	service.Handle = func(w *rest.Response, r *rest.Request) error {
-		if experiment.Built && flat.On() {
-			return new(w, r)
-		}
-		return old(w, r)
-	}
-	return service
-}
-
-// confirmingCredentials keeps handle from answering by a key or by rules that have been revoked. A command that
-// succeeds or is refused has confirmed those that it carried. For any others an empty read is sent.
-func (f *Frontend) confirmingCredentials(handle rest.Handler, codes rest.Codes) rest.Handler {
-	return func(w *rest.Response, r *rest.Request) error {
-		err := handle(w, r)
-		if err == nil && !r.OnlyReads() && r.Credentials().Used() { // It may have changed something, so it cannot be refused.
-			return nil
-		}
-		if err != nil {
-			if status := codes.Explain(err).Status; status == http.StatusForbidden || status >= http.StatusInternalServerError {
-				return err
-			}
-		}
-		return cmp.Or(f.auth.Confirm(r), err)
-	}
-}

@@ -18,26 +18,6 @@ var (
 	errStillSeeding        = rest.Fail("ServerBusy", "This site does not have all of the account yet.")
 )
 
-// mindingSites takes the messages of an account's other site. It also keeps clients from taking a secondary for the primary.
-func (f *Frontend) mindingSites(handle rest.Handler, codes rest.Codes) rest.Handler {
-	return func(w *rest.Response, r *rest.Request) error {
-		if isFromSite(r) {
-			return f.receiveFromSite(w, r)
-		}
-		if err := f.admitAtSite(r); err != nil {
-			return err
-		}
-		err := handle(w, r)
-		// A change of role revokes this front-end's copy of the account, so it may only now have heard. A 4xx is a read too.
-		if r.OnlyReads() || err != nil && codes.Explain(err).Status < http.StatusInternalServerError {
-			if refusal := f.admitAtSite(r); refusal != nil {
-				return refusal
-			}
-		}
-		return err
-	}
-}
-
 // admitAtSite keeps clients from taking a secondary for the primary.
 func (f *Frontend) admitAtSite(r *rest.Request) error {
 	switch link := f.auth.Link(r.Account); {

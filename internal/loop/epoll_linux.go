@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"strake/internal/experiment"
 	"strake/internal/host"
 	"strake/internal/prefetch"
 )
@@ -220,7 +219,7 @@ func (e *Epoll) deliver(count int, began time.Time) (any bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, event := range e.events[:count] {
-		if event.Pad != 0 && experiment.Built && prefetching.On() {
+		if event.Pad != 0 {
 			e.watches[event.Fd].memory.Fetch()
 		}
 	}

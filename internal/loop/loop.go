@@ -5,6 +5,8 @@
 // a pass has logged goes in one batch, and all that it has for a peer goes in one write. Passes lengthen under load,
 // and batching needs no timer.
 //
+// Under load a request's memory has left the caches by its next turn, so a loop fetches it one task ahead (working_set.go).
+//
 // The loops of a group are alike. They share its queues and its pass, so nothing is handed from one to another. One is
 // enough under a light load, and it sleeps when there is nothing to do. Others join while a backlog lasts.
 //

@@ -6,7 +6,6 @@ import (
 	"time"
 	"unsafe"
 
-	"strake/internal/experiment"
 	"strake/internal/prefetch"
 )
 
@@ -75,20 +74,20 @@ type batch struct {
 
 // fetchFirst asks for the memory of all the tasks, and for the working set of the first.
 func (b *batch) fetchFirst() {
-	if !b.stage.isOfRequests() || !(experiment.Built && prefetching.On()) {
+	if !b.stage.isOfRequests() {
 		return
 	}
 	for _, t := range b.tasks[:b.count] {
 		prefetch.Of(t).As(unsafe.Sizeof(Coroutine{})).Fetch()
 	}
-	b.tasks[0].uses.fetch()
+	b.tasks[0].fetchWorkingSet()
 }
 
 // claim returns nil if no task is left. It asks for the working set of the task after that one.
 func (b *batch) claim() *Task {
 	if i := int(b.claimed.Add(1)) - 1; i < b.count {
 		if i+1 < b.count {
-			b.tasks[i+1].uses.fetch()
+			b.tasks[i+1].fetchWorkingSet()
 		}
 		return b.tasks[i]
 	}

@@ -1,11 +1,6 @@
 package loop
 
-import (
-	"strake/internal/experiment"
-	"strake/internal/prefetch"
-)
-
-var prefetching = experiment.New("prefetch")
+import "strake/internal/prefetch"
 
 // workingSet is the memory that a coroutine will use when it is next resumed. By then that is in another core's
 // cache or in none, so a loop asks for it while it runs the task before.
@@ -25,19 +20,15 @@ func (w *workingSet) add(r prefetch.Region) {
 
 func (w *workingSet) endStay() { w.count, w.frames = w.kept, prefetch.Region{} }
 
-// fetch does nothing if w is nil. The coroutine may be running elsewhere and changing the set, which only spoils a hint.
+// fetchWorkingSet does nothing unless t is a coroutine. That may be running elsewhere and changing the set, which only spoils a hint.
 //
 //go:norace
-func (w *workingSet) fetch() {
-	if w != nil && experiment.Built && prefetching.On() {
+func (t *Task) fetchWorkingSet() {
+	if w := t.uses; w != nil {
 		for _, r := range w.regions[:w.count] {
 			r.Fetch()
 		}
-		if experiment.Built && shallow.On() {
-			w.frames.As(min(w.frames.Len(), 4096)).Fetch()
-		} else {
-			w.frames.Fetch()
-		}
+		w.frames.Fetch()
 	}
 }
 
@@ -55,5 +46,3 @@ func (s Stay) Uses(r prefetch.Region) {
 		s.coroutine.working.add(r)
 	}
 }
-
-var shallow = experiment.New("shallow")

@@ -9,5 +9,3 @@ func Goroutine() Region {
 	const aboutItsSize = 448
 	return Region{goroutine(), aboutItsSize}
 }
-
-func fetch2(from, to uintptr)

@@ -9,10 +9,10 @@ TEXT ·fetch(SB), NOSPLIT, $0-16
 	JLE  done
 
 next:
-	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks.
-	ADDQ $64, AX
-	SUBQ $64, BX
-	JGT  next
+	PREFETCHT1 (AX)
+	ADDQ       $64, AX
+	SUBQ       $64, BX
+	JGT        next
 
 done:
 	RET
@@ -22,21 +22,3 @@ TEXT ·goroutine(SB), NOSPLIT, $0-8
 	MOVQ (TLS), AX
 	MOVQ AX, ret+0(FP)
 	RET
-
-// func fetch2(from, to uintptr)
-TEXT ·fetch2(SB), NOSPLIT, $0-16
-	MOVQ from+0(FP), AX
-	MOVQ to+8(FP), BX
-	ANDQ $-64, AX
-	SUBQ AX, BX // A count of bytes cannot wrap round, as the addresses could.
-	JLE  done
-
-next:
-	PREFETCHT1 (AX)
-	ADDQ $64, AX
-	SUBQ $64, BX
-	JGT  next
-
-done:
-	RET
-

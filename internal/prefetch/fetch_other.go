@@ -6,5 +6,3 @@ func fetch(_, _ uintptr) {}
 
 // Goroutine returns the empty Region on this processor.
 func Goroutine() Region { return Region{} }
-
-func fetch2(_, _ uintptr) {}

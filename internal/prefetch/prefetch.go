@@ -5,8 +5,6 @@ package prefetch
 import (
 	"math"
 	"unsafe"
-
-	"strake/internal/experiment"
 )
 
 // Region is some memory. It is only a hint: it keeps nothing alive, and is never read or written. So any
@@ -42,15 +40,5 @@ func Frames(inner, outer Region) Region {
 // As returns so many bytes from the start of r, for a field that begins a larger structure.
 func (r Region) As(bytes uintptr) Region { return Region{r.from, uint16(bytes)} }
 
-// Fetch asks for the memory, as for writing. It does not wait.
-func (r Region) Fetch() {
-	if experiment.Built && l2.On() {
-		fetch2(r.from, r.from+uintptr(r.bytes))
-		return
-	}
-	fetch(r.from, r.from+uintptr(r.bytes))
-}
-
-func (r Region) Len() uintptr { return uintptr(r.bytes) }
-
-var l2 = experiment.New("l2")
+// Fetch asks for the memory to be brought into the second-level cache. It does not wait for it.
+func (r Region) Fetch() { fetch(r.from, r.from+uintptr(r.bytes)) }

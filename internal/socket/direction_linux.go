@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/wait"
 )
@@ -45,7 +44,7 @@ func (d *direction) notify() {
 }
 
 func (d *direction) rouse() {
-	if d.blocked.Load() || !(experiment.Built && direct.On()) {
+	if d.blocked.Load() {
 		d.wake.Notify()
 	}
 	if task := d.task.Load(); task != nil {
@@ -67,29 +66,24 @@ func (d *direction) await(mayWait bool) error {
 		case !mayWait:
 			return errWouldWait
 		}
-		if d.beforeWaiting == nil || !d.beforeWaiting() {
-			d.block()
+		if d.beforeWaiting != nil && d.beforeWaiting() {
+			continue
 		}
+		// This stores blocked and then loads the state, while those who rouse it do the reverse. So one of them sees the other.
+		d.blocked.Store(true)
+		if !d.ready.Load() && !d.closed.Load() && !d.expired.Load() {
+			<-d.wake
+		}
+		d.blocked.Store(false)
 	}
 }
-
-// block stores blocked and then loads the state, while those who rouse it do the reverse. So one of them sees the other.
-func (d *direction) block() {
-	d.blocked.Store(true)
-	if !d.ready.Load() && !d.closed.Load() && !d.expired.Load() {
-		<-d.wake
-	}
-	d.blocked.Store(false)
-}
-
-var direct = experiment.New("direct")
 
 func (d *direction) setDeadline(t time.Time) error {
 	d.timerMu.Lock()
 	defer d.timerMu.Unlock()
 	postponed := !d.deadline.IsZero() && !t.Before(d.deadline) && !d.expired.Load() // The timer is set, and will find it.
 	d.deadline = t
-	if !postponed || !(experiment.Built && direct.On()) {
+	if !postponed {
 		d.checkDeadlineLocked()
 	}
 	return nil

@@ -72,6 +72,23 @@ func TestADistantDeadlineIsMetToo(t *testing.T) {
 	}
 }
 
+func TestADeadlineThatIsMovedIsMetAtItsNewTime(t *testing.T) {
+	const soon, later = 20 * time.Millisecond, 100 * time.Millisecond
+	conn, _, stop, err := connect()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stop()
+	for _, move := range [][2]time.Duration{{soon, later}, {time.Hour, soon}, {-time.Hour, soon}} {
+		began := time.Now()
+		_ = conn.SetReadDeadline(began.Add(move[0]))
+		_ = conn.SetReadDeadline(began.Add(move[1]))
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(began) < move[1] {
+			t.Errorf("moved from %v to %v: after %v the read gave %v", move[0], move[1], time.Since(began), err)
+		}
+	}
+}
+
 func TestASuspendedReadResumesWhenItCanReturn(t *testing.T) {
 	for name, cause := range map[string]func(near, far net.Conn){
 		"data":         func(_, far net.Conn) { _, _ = far.Write([]byte{1}) },

@@ -3,6 +3,7 @@
 package browser_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -131,7 +132,7 @@ func largeUsage() *usage.Usage {
 		for j := range 250 {
 			r := traffic.Request{
 				Name:  []traffic.Name{{Service: "blob", Operation: "GetBlob"}, {Service: "queue", Operation: "PutMessage"}, {Service: "table", Operation: "GetEntity"}}[j%3],
-				Began: time.Now(), Took: time.Duration(random.ExpFloat64() * 2e6), Status: 200, ID: fmt.Sprint(i, "-", j), Method: "GET", Path: "/" + hostileKey, Trace: new(trace.Request),
+				Began: time.Now(), Took: time.Duration(random.ExpFloat64() * 2e6), Status: 200, ID: fmt.Sprint(i, "-", j), Method: "GET", Path: bytes.NewBufferString("/" + hostileKey), Trace: new(trace.Request),
 			}
 			r.Account, r.Resource = fmt.Sprint("shipper", skewed.Uint64()), fmt.Sprint("depot", skewed.Uint64())
 			r.Trace.Add(trace.Stage(random.IntN(trace.Stages)), r.Took*3/4)

@@ -15,7 +15,7 @@ var frontendMutations = []mutation{
 		one("frontend/credential/checker.go", "request.Credentials = append(request.Credentials, version.guard())", "")},
 
 	{12, "an answer that no owner gave is not confirmed",
-		one("frontend/frontend.go", "cmp.Or(f.auth.Confirm(r), err)", "cmp.Or(err)")},
+		one("frontend/handler.go", "cmp.Or(h.auth.Confirm(r), err)", "cmp.Or(err)")},
 
 	{12, "the chunks of an upload carry no credentials",
 		one("frontend/blob/chunker.go", "c.r.ChunkContexts()", "c.r.FreshContext")},

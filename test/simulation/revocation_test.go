@@ -90,7 +90,7 @@ func (v *revoker) use(ctx context.Context, f *front, g *grant) {
 		if command == readLedger && v.random.IntN(2) == 0 {
 			key = drawTableKey(v.random)
 		}
-		_, err = checker.Execute(ctx, held, f.executor, command, partition.Request{Key: key, Args: wire.Marshal(order{})})
+		_, err = checker.Execute(ctx, held, f.executor, command, &partition.Request{Key: key, Args: wire.Marshal(order{})})
 	}
 	switch {
 	case errors.Is(err, errPolicyGone):

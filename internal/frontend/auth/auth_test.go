@@ -101,7 +101,7 @@ func (w *world) emptyRead() *partition.Command {
 
 // command sends one for a request that has been authenticated.
 func (w *world) command(r *rest.Request) error {
-	_, err := w.Authorizer.Execute(r.Context(), r.Credentials(), w, w.emptyRead(), partition.Request{Key: []byte(r.Account + "/box")})
+	_, err := w.Authorizer.Execute(r.Context(), r.Credentials(), w, w.emptyRead(), &partition.Request{Key: []byte(r.Account + "/box")})
 	return err
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"strake/internal/admission"
-	"strake/internal/experiment"
 	"strake/internal/loop"
 )
 
@@ -168,9 +167,6 @@ func (x *Exchange) Admit(tenant, flow string) error {
 		return nil
 	}
 	x.claims.queuedAs = cmp.Or(tenant, x.tenant())
-	if c := &x.claims; experiment.Built && lendTurns.On() && !c.counted && c.queuedAs != admission.Anonymous && 0 <= x.ContentLength && x.ContentLength <= SmallBodyBytes && !x.server.controller.Backlogged() && x.server.requests.Lent() < x.server.maxLoans {
-		return nil
-	}
 	cost := requestCost + time.Duration(min(max(x.ContentLength, 0), sliceBytes))
 	if x.server.controller.TryAdmit(admission.Request, cost) || !x.hasTimeToQueue() {
 		return nil

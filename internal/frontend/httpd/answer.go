@@ -12,6 +12,10 @@ import (
 // maxJoinedBytes is the longest body that is copied to lie behind its head.
 const maxJoinedBytes = 4 << 10
 
+// scratchBytes is the buffer in which an answer is put together. It is borrowed only for that
+// moment, so that a request holds none while it waits for its owner.
+const scratchBytes = 6 << 10
+
 // Answer is a response. Its body is Download if that is set, and otherwise Body.
 type Answer struct {
 	Status   int

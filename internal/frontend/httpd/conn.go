@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"strake/internal/admission"
-	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/prefetch"
 	"strake/internal/socket"
@@ -104,7 +103,7 @@ func (c *conn) await() error {
 	if c.ending.Load() {
 		return net.ErrClosed
 	}
-	if c.in == nil && c.stream != nil && !c.stream.MayRead() && experiment.Built && direct.On() {
+	if c.in == nil && c.stream != nil && !c.stream.MayRead() {
 		return c.idle()
 	}
 	if c.in == nil {
@@ -125,10 +124,6 @@ func (c *conn) await() error {
 	}
 	return err
 }
-
-var direct = experiment.New("direct")
-var inPlace = experiment.New("in-place")
-var lendTurns = experiment.New("lend-turns")
 
 // idle is await's error when there is nothing to read.
 func (c *conn) idle() error {

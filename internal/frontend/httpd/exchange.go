@@ -7,15 +7,12 @@ import (
 	"net/netip"
 	"time"
 
-	"strake/internal/buffer"
-	"strake/internal/experiment"
 	"strake/internal/limits"
 	"strake/internal/prefetch"
 )
 
-// scratchBytes is the buffer in which a head is read, or an answer put together. It is borrowed only for that
-// moment, so that a request holds none while it waits for its owner.
-const scratchBytes = 6 << 10
+// usualLineBytes holds most requests' first line, which is read again when they are answered.
+const usualLineBytes = 128
 
 // Field is a header.
 type Field = struct{ Name, Value string }
@@ -87,19 +84,11 @@ func (x *Exchange) reset(s *Server, c *conn) {
 func (x *Exchange) receive() (err error) {
 	c := x.conn
 	c.midRequest = true
-	var head string
-	if experiment.Built && inPlace.On() {
-		head, err = readLines(c.in, x.claimLongHead)
-	} else {
-		var b []byte
-		b, err = appendLines(buffer.Get(scratchBytes)[:0], c.in, x.claimLongHead)
-		head = string(b)
-		buffer.Put(b)
-	}
+	head, err := readLines(c.in, x.claimLongHead)
 	if err != nil {
 		return cutShort(err)
 	}
-	c.caller.stay.Uses(prefetch.OfString(head[:min(len(head), 128)]))
+	c.caller.stay.Uses(prefetch.OfString(head[:min(len(head), usualLineBytes)]))
 	line, headers, err := cutRequestLine(head) // That string holds all that the fields refer to.
 	if err != nil {
 		return err
@@ -117,7 +106,7 @@ func (x *Exchange) receive() (err error) {
 	if f.length == 0 {
 		c.returnReader()
 	}
-	x.upload = upload{conn: c, stream: c.in, length: f.length, pace: pace{x: x}, guards: &x.guards}
+	x.upload = upload{conn: c, stream: c.in, lender: c, length: f.length, pace: pace{x: x}, guards: &x.guards}
 	if f.length < 0 {
 		x.upload.stream = newChunkedBody(c.in)
 	}

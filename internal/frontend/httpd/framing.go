@@ -26,35 +26,6 @@ var (
 	ErrHeadTooLong = errors.New("the request's URL and headers are too long")
 )
 
-// appendLines reads up to and including an empty line, and appends it all to dst. It calls long, if
-// that is set, as they grow beyond the reader's buffer.
-func appendLines(dst []byte, in *bufio.Reader, long func() error) ([]byte, error) {
-	limit := len(dst) + MaxHeadBytes
-	for lineStart := len(dst); ; {
-		part, err := in.ReadSlice('\n')
-		dst = append(dst, part...)
-		if len(dst) > limit {
-			return dst, ErrHeadTooLong
-		}
-		if len(dst) >= in.Size() && long != nil {
-			if err := long(); err != nil {
-				return dst, err
-			}
-		}
-		switch line := dst[lineStart:]; {
-		case err == bufio.ErrBufferFull:
-		case err != nil:
-			return dst, err
-		case len(line) == 1 || line[len(line)-2] != '\r': // A proxy might not take a bare LF for the end of a line.
-			return dst, ErrMalformed
-		case len(line) == 2:
-			return dst, nil
-		default:
-			lineStart = len(dst)
-		}
-	}
-}
-
 // readLines reads up to and including an empty line. It calls long, if that is set, as the lines grow beyond the reader's buffer.
 // They are checked where they were read, and copied once if they arrived together.
 func readLines(in *bufio.Reader, long func() error) (string, error) {
@@ -98,13 +69,15 @@ type partialLine struct {
 func (l *partialLine) scan(b []byte) (n int, ended, malformed bool) {
 	for n < len(b) {
 		text, _, whole := bytes.Cut(b[n:], []byte{'\n'})
-		if n += len(text); len(text) > 0 {
+		n += len(text)
+		if len(text) > 0 {
 			l.length, l.last = l.length+len(text), text[len(text)-1]
 		}
 		if !whole {
 			break
 		}
-		if n++; l.length == 1 || l.last != '\r' {
+		n++
+		if l.length == 1 || l.last != '\r' {
 			return n, true, l.last != '\r' // A proxy might not take a bare LF for the end of a line.
 		}
 		*l = partialLine{}
@@ -268,7 +241,7 @@ func (c chunkedBody) Read(b []byte) (int, error) {
 	if err != io.EOF {
 		return n, err
 	}
-	switch _, err := appendLines(nil, c.in, nil); err {
+	switch _, err := readLines(c.in, nil); err {
 	case nil:
 		return n, io.EOF
 	case io.EOF:

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"cmp"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/iotest"
 )
 
 func TestFramingThatAProxyMightReadOtherwiseIsRefused(t *testing.T) {
@@ -100,8 +102,8 @@ func FuzzFraming(f *testing.F) {
 
 func bodyOf(sent string) (body string, ok bool) {
 	in := bufio.NewReader(strings.NewReader(sent))
-	head, readErr := appendLines(nil, in, nil)
-	line, block, err := cutRequestLine(string(head))
+	head, readErr := readLines(in, nil)
+	line, block, err := cutRequestLine(head)
 	headers, headersErr := AppendHeaders(nil, block)
 	if readErr != nil || err != nil || headersErr != nil {
 		return "", false
@@ -113,4 +115,35 @@ func bodyOf(sent string) (body string, ok bool) {
 	}
 	read, readErr := io.ReadAll(source)
 	return string(read), err == nil && readErr == nil
+}
+
+// The lines of a head end where a plain reading says, however they are divided among reads and buffers.
+func TestAHeadIsReadAlikeInAnyPieces(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		sent := ""
+		for range random.IntN(12) {
+			sent += []string{"a", "a line that is longer than the buffer", "\r\n", "\r\n", "b\r\n", "\r", "\n"}[random.IntN(7)]
+		}
+		want, wantErr := plainHead(sent)
+		for _, source := range []io.Reader{strings.NewReader(sent), iotest.OneByteReader(strings.NewReader(sent))} {
+			in := bufio.NewReaderSize(source, 16+random.IntN(64))
+			head, err := readLines(in, nil)
+			if rest, _ := io.ReadAll(in); head != want || err != wantErr || err == nil && head+string(rest) != sent {
+				t.Fatalf("%q gave %q, %v and left %q; want %q, %v", sent, head, err, rest, want, wantErr)
+			}
+		}
+	}
+}
+
+func plainHead(sent string) (head string, _ error) {
+	for line := range strings.Lines(sent) {
+		switch head += line; {
+		case line == "\r\n":
+			return head, nil
+		case strings.HasSuffix(line, "\n") && !strings.HasSuffix(line, "\r\n"):
+			return "", ErrMalformed
+		}
+	}
+	return "", io.EOF
 }

@@ -16,7 +16,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +57,6 @@ type Server struct {
 	deadlines   wait.Deadlines
 	exchanges   sync.Pool
 	idleTimeout time.Duration
-	maxLoans    int64
 
 	controller  *admission.Controller
 	connections *admission.Connections
@@ -78,7 +76,6 @@ func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Control
 	return &Server{
 		tls: new(handshakes).guard(tls), deadlines: wait.Deadlines{Limit: timeLimit}, exchanges: sync.Pool{New: func() any { return new(Exchange) }},
 		idleTimeout: idleTimeout,
-		maxLoans:    min(256*int64(runtime.GOMAXPROCS(0)), int64(connections)/32),
 		controller:  controller,
 		helpers:     newHelpers(memoryBytes),
 		connections: admission.NewConnections(connections, min(connections/4, maxAnonymous)),

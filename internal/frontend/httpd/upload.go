@@ -5,8 +5,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"strake/internal/experiment"
 )
 
 // How the reading of a body fails.
@@ -19,6 +17,7 @@ var (
 type upload struct {
 	conn     net.Conn
 	stream   io.Reader
+	lender   *conn // It has the stream back once a small body has been read. It may be nil.
 	length   int64 // -1 until the end of a chunked body.
 	received int64
 	timeout  timeout
@@ -39,8 +38,8 @@ func (u *upload) Read(b []byte) (n int, err error) {
 		return 0, io.EOF
 	case 0 <= u.length && u.length <= SmallBodyBytes:
 		n, err = u.stream.Read(b)
-		if u.received+int64(n) == u.length && u.pace.x != nil && experiment.Built && inPlace.On() {
-			u.pace.x.conn.returnReader()
+		if u.received+int64(n) == u.length && u.lender != nil {
+			u.lender.returnReader()
 		}
 	default:
 		began := time.Now()

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/trace"
 	"strake/internal/traffic"
 )
@@ -49,9 +48,6 @@ func (s *Server) count(c *call, took time.Duration) {
 	n.Service, n.Operation, n.Account, n.Resource = string(r.Service), r.Labels.operation, r.Account, r.Labels.resource
 	n.Began, n.Took, n.Status, n.BytesIn, n.BytesOut = r.exchange.HeadRead(), max(0, took), w.status(), r.exchange.Received(), 0
 	n.ID, n.Method, n.Path, n.Code, n.Client, n.Trace = r.ID, r.Method, (*loggedPath)(&r.RawPath), w.code, r.Peer, r.state.Trace
-	if !(experiment.Built && redacting.On()) {
-		_ = n.Path.String()
-	}
 	if w.download == nil && r.Method != http.MethodHead {
 		n.BytesOut = int64(len(w.content()))
 	}

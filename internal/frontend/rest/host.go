@@ -3,8 +3,6 @@ package rest
 import (
 	"net/http"
 	"strings"
-
-	"strake/internal/experiment"
 )
 
 // dataLakeLabel is the Data Lake API's place in a host's name, as in acme.dfs.example.com.
@@ -13,9 +11,9 @@ const dataLakeLabel = "dfs"
 // HostLabels are what may follow the account in a host's name.
 var HostLabels = []string{string(Blob), string(Queue), string(Table), dataLakeLabel}
 
-// cutHost returns the first two labels of a host that has more, as Azure's own do. Case does not count in a host's name.
+// cutHost returns the first two labels of a host that has more and may name a service, as Azure's own do. Case does not count in a host's name.
 func cutHost(host string) (account, label string) {
-	if dot := strings.IndexByte(host, '.'); experiment.Built && lookups.On() && (dot < 0 || dot+1 < len(host) && host[dot+1] <= '9') { // It is an address, and names no service.
+	if dot := strings.IndexByte(host, '.'); dot < 0 || dot+1 < len(host) && host[dot+1] <= '9' { // No service's label begins with a digit, as in an address.
 		return "", ""
 	}
 	account, domain, _ := strings.Cut(strings.ToLower(host), ".")

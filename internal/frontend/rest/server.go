@@ -81,9 +81,7 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 
 	now := r.state.stay.Now()
 	w.SetHeader("Server", "Strake")
-	if experiment.Built && lookups.On() {
-		noteTime(now)
-	}
+	noteTime(now)
 	w.SetTime("Date", now)
 	s.count(c, now.Sub(x.HeadRead()))
 	answer := w.answer()
@@ -109,5 +107,3 @@ func (s *Server) begin(r *Request, service Kind, x *httpd.Exchange) {
 	r.Headers, r.Params, r.ContentLength, r.Peer, r.TLS = x.Headers, params, x.ContentLength, s.TrustedProxies.Client(x.Peer, x.Headers), x.TLS
 	r.exchange, r.state, r.body = x, newState(x.TimeLimitFromArrival(), x.Client(), x.Reservation()), x.Body()
 }
-
-var lookups, redacting = experiment.New("lookups"), experiment.New("redact")

@@ -4,8 +4,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"strake/internal/experiment"
 )
 
 const (
@@ -30,7 +28,7 @@ func noteTime(now time.Time) {
 
 // AppendTime appends t as HTTP writes dates. Its year must have four digits.
 func AppendTime(b []byte, t time.Time) []byte {
-	if known := present.Load(); known != nil && known.unix == t.Unix() && experiment.Built && lookups.On() {
+	if known := present.Load(); known != nil && known.unix == t.Unix() {
 		return append(b, known.text...)
 	}
 	t = t.UTC()
@@ -50,7 +48,7 @@ func appendTwoDigits(b []byte, n int) []byte { return append(b, byte('0'+n/10), 
 // ParseTime reads a date as HTTP writes it, or as some clients do. It refuses the name of any other zone,
 // which says nothing certain about its offset, and which time.Parse would take for UTC.
 func ParseTime(text string) (t time.Time, ok bool) {
-	if known := present.Load(); known != nil && known.text == text && experiment.Built && lookups.On() {
+	if known := present.Load(); known != nil && known.text == text {
 		return time.Unix(known.unix, 0).UTC(), true
 	}
 	if t, ok = parseHTTPTime(text); ok {

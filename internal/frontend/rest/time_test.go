@@ -21,3 +21,17 @@ func FuzzParseHTTPTime(f *testing.F) {
 		}
 	})
 }
+
+func TestThePresentSecondIsReadAndWrittenLikeAnyOther(t *testing.T) {
+	now := time.Date(2027, 12, 31, 23, 59, 59, 5e8, time.FixedZone("", 3600))
+	for _, noted := range []time.Duration{0, time.Second, -time.Hour} {
+		noteTime(now.Add(noted))
+		for step := -2 * time.Second; step <= 2*time.Second; step += time.Second / 4 {
+			at := now.Add(step)
+			text := string(AppendTime(nil, at))
+			if parsed, ok := ParseTime(text); text != at.UTC().Format(httpTimeLayout) || !ok || parsed != at.Truncate(time.Second).UTC() {
+				t.Errorf("%v is written as %q, and read as %v", at, text, parsed)
+			}
+		}
+	}
+}
