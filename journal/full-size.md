@@ -153,8 +153,89 @@ This was c7811036. **The timed part never ran, so the final build has not met th
 
 Only the loading tells anything. One of 221 machines failed to finish its uploads, against 26 of 226 in the fourth run, so admitting more uploads at once has helped. The coordinators' machines did not upload this time.
 
+## 600 nodes, the sixth time
+
+The question was still whether a released build passes on the layout of the fourth run, with both checkers. This was 82e5cbd1, which is 0.8.0: 200 machines with three nodes each, twenty generators, TLS, and round trips of 2 ms.
+The lost rack was stopped, and not cut off.
+
+**It failed, on the gap and on three failovers that no fault had caused.** Both checkers passed, so nothing was lost and no answer was wrong.
+The host of one generator took 57% of its processor time, and it fell 38 s behind. The table leaves that one out, and the run fails without it too.
+
+| from | p50 | p99 | p99.9 | the worst second's p99 | the median generator's p99 | the gap |
+| --- | --- | --- | --- | --- | --- | --- |
+| the start | 26 ms | 721 ms | 1,376 ms | 1,147 ms | 250 ms | **6.8 s** |
+| the hot depot, at 15 s | 25 | 1,180 | 3,736 | 3,277 | 852 | **6.8** |
+| the stalled owner, at 45 s | 18 | 295 | 918 | 967 | 184 | 4.7 |
+| the lost rack, at 85 s | 17 | 377 | 1,376 | 1,376 | 176 | 4.7 |
+
+The range map changed about 1,700 times in the 130 s, and a request cost the nodes 1,170 µs. Repair ran at 1.9 GB/s, or 3.4 MB/s for each survivor. At that pace a rack of 45 TB would take over six hours.
+
+### Where the slow seconds came from
+
+The p99 was over 300 ms in 61 of the seconds. We had asked for the twenty slowest traces at the end, and all twenty were from the loading. So the causes below are matched to the logs by time, class and key, and none is proved.
+
+| seconds | gap | what we found |
+| --- | --- | --- |
+| 0 to 4 | 6.8 s | A few dozen row writes a second were held, and all were released at one instant. Reads went on. **No log says why.** We suspect the write controller. |
+| 0 to 14 | 3.7 | The balancer had not finished splitting ranges, and taking them off machines with stolen processors. |
+| 6 to 12, 22 to 25, 75 to 79, 108 to 112 | 2.9 | Three other generators lost about a quarter of their processor time, and fell behind in turn. |
+| 15 to 18 | 5.5 | The hot rows were split 2.7 and 3.7 s into the surge, and writes waited around those splits. Two hot ranges of queues were first moved whole, and split only after 6.5 s. Eight generators stalled, probably with all of their 4,096 requests in flight. |
+| 18 to 30 | 6.8 | Four of the hot parts landed on two machines that lost up to 45% of their time. A range is rescued only after it has queued for 4 s. |
+| 39 to 44 | 4.3 | The leader changed. |
+| 45 to 46 | 1.9 | The stalled owner's ranges failed over, as they should. |
+| 84 to 88 | 4.7 | The lost rack's ranges had new owners within a second. But a log of 12 MB went to a machine that had limped 40 s earlier, which replayed it in 3.0 s, where a healthy one took 0.5. |
+| 113 to 118 | 3.7 | The stolen share of a hot owner's machine rose from 11% to 66%. |
+
+That leaves nine slow seconds, and three gaps of about 2.1 s, with no explanation. The generators gave up 18,245 attempts after their 2 s, evenly over the front-ends. So that timeout did not begin the gaps, though it may have lengthened them.
+
+### The causes
+
+1. **Strake finds a machine whose processors are stolen, and then forgives it.** At every moment between 4 and 17 machines were losing over 40% of their time, and 36 of the 37 verdicts of limping named one of them.
+   But a probation begins at 5 s and covers one of the machine's three nodes, which is then empty and so attracts work. Of 501 moves and failovers, 90 went to a machine that had limped in the minute before.
+2. **The leader resigned in the middle of its work.** It judged four of its links slower than a standby's, probably because of its own traffic, and stood down with 53 changes under way. Its successor led 0.2 s later,
+   but learned only from heartbeats that nobody served three of the ranges. Those were the three failovers, and they were stopped for 2.3 to 3.1 s.
+3. **The balancer mistakes a sick server for a hot range.** It split 38 ranges because requests queued. Of those, 34 served under 700 requests/s, and 33 of the 34 were on machines that lost 24% or more.
+   The loading and the warm-up left 2,614 ranges, and 1,206 merges followed. Shares follow idle processor time, and therefore steal, which caused 249 more moves. In 102 cases a range was moved again, after a median of 3.7 s.
+   A change stops its range for a median of 0.2 s, mostly after its commit. We estimate that this alone delayed up to 0.7% of the requests, and a p99 has only 1% to spend.
+4. **No two requests share a message.** The load lay on 586 servers. By design a read takes 8 messages and a write 12, with three syncs. Of the average of 10.4, only 4 are a request's own. The run counted no packets.
+
+| in the nodes' profiles | share of 1,170 µs |
+| --- | --- |
+| polling, and Go's scheduler | 20% |
+| sockets, in the kernel | 16% |
+| RPC and the loops | 12% |
+| TLS | 9% |
+| the journal and other files | 9% |
+| probes, reports and the rest | 4% |
+| the code of the front-end, router, owner, LSM and extents | 29% |
+
+Each machine spent another 1.1 cores outside its nodes, mostly in the tunnel, which makes 2,600 µs a request in all. The leader used 1.4 cores. A node's resident memory stayed at 0.83 GiB.
+
+### Spikes on one machine
+
+**Remembering a limping machine gained nothing by itself.** We imitated steal on 48 nodes by pausing two groups of three, in proportion to the processor time that they used. Pauses of 35% held p99 near 150 ms for 3 s.
+With pauses of 20%, it took 12 s until all six were relieved, which argues for nodes that report their steal. A patch that held a whole group to be slow once one of its nodes had limped was no better in three pairs of runs,
+and one of its runs stayed slow for 31 s, perhaps because a moved range must rest. The imitation makes few changes to the range map, so it never showed the forgiving, and the case for a memory still rests on the large run's logs.
+
+**Sending on a common beat gained nothing by itself either.** An owner sent its appends, its clock calls and its confirmations of reads together every 2 ms, which stood for one exchange a round trip.
+This was 48 nodes on loopback with TLS, 4,000 requests/s and data in memory. Something disturbed the second of the three runs, so the counts leave it out.
+
+| for each request | packets | writes to peers | context switches | µs in three runs |
+| --- | --- | --- | --- | --- |
+| 48 owners | 13.0 | 8.8 | 29 | 1,432, 1,495, 1,482 |
+| 48 owners, with everything on the beat | 11.9 | 8.0 | 31 | 1,399, 1,599, 1,536 |
+| 2 owners | 11.3 | 8.2 | 14 | 1,028, 1,026, 1,017 |
+| 2 owners, with appends on the beat | 9.9 | 7.0 | 14 | 914, 1,095, 1,002 |
+| and clocks | 8.6 | 5.3 | 13 | 910, 1,074, 929 |
+| and reads | 7.2 | 4.0 | 12 | 806, 1,047, 870 |
+
+Few owners and the beat together save two fifths, where we had hoped for two thirds, and they add 1.5 ms to a read and 3 ms to a write. Packing alone saved only 4% in the second large run, so ten real machines should confirm this before it is believed.
+
+**Splitting from a sealed log had failed earlier,** since every child replayed the whole log. The gap was 20 s with a long log. With a short one it was 2.7 to 5.6 s, against 2.0 to 3.9 without the change.
+
 ## What is left
 
-- No run on 600 nodes has passed. The fourth came within 1.2 s of the limit on the gap, without a checker. The next should use its layout, and fix the start only once every machine is ready.
+- No run on 600 nodes has passed. The next should keep the layout of the sixth, and fix its start only once every machine is ready.
+- The gap of 6.8 s that held only row writes has no explanation.
 - Under a crowd of large uploads, one can still fail.
-- The five large clusters and the small one took about 1,220 core-hours.
+- The first five large clusters and the small one took about 1,220 core-hours.
