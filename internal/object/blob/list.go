@@ -197,6 +197,10 @@ type lister struct {
 	progress       Progress
 	lastHead       []byte // The boundary of the latest blob whose head was shown.
 	lastPrefix     []byte // The one that it was in when it had done enough.
+
+	// Each row is decoded with these, which would otherwise be allocated for it.
+	decoder codec
+	decoded Properties
 }
 
 func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
@@ -364,23 +368,25 @@ func (l *lister) matching(key []byte, row partition.Row) ([]byte, error) {
 	if isDeleted(properties) && !l.Deleted {
 		return nil, err
 	}
-	var p Properties
+	p := &l.decoded
 	if err == nil {
-		_, err = decode(properties, &p)
+		*p, l.decoder = Properties{}, codec{decoding: true, in: wire.NewReader(properties)}
+		p.code(&l.decoder)
+		err = l.decoder.in.Err()
 	}
 	if err != nil || l.filter != nil && !l.filter.Matches(p.Tags) {
 		return nil, err
 	}
 	if boundary, name := keys.Split(key); name[0] == snapshotRow && p.Deleted == 0 {
-		remains, err := applySweep(&rowStore{tx: l.tx, boundary: boundary}, Ticks(lastNumber(key)), &p)
+		remains, err := applySweep(&rowStore{tx: l.tx, boundary: boundary}, Ticks(lastNumber(key)), p)
 		if err != nil || !remains || p.Deleted != 0 && !l.Deleted {
 			return nil, err
 		} else if p.Deleted != 0 {
-			properties = encode(&p)
+			properties = encode(p)
 		}
 	}
 	if isHeadKey(key) {
-		if err := (&rowStore{tx: l.tx, boundary: keys.Boundary(key)}).admitReader(&p); err != nil && (err != errIntentLocked || !l.isEmpty(key)) {
+		if err := (&rowStore{tx: l.tx, boundary: keys.Boundary(key)}).admitReader(p); err != nil && (err != errIntentLocked || !l.isEmpty(key)) {
 			return nil, err
 		}
 	}
