@@ -9,10 +9,10 @@ TEXT ·fetch(SB), NOSPLIT, $0-16
 	JLE  done
 
 next:
-	PREFETCHT1 (AX)
-	ADDQ       $64, AX
-	SUBQ       $64, BX
-	JGT        next
+	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks.
+	ADDQ $64, AX
+	SUBQ $64, BX
+	JGT  next
 
 done:
 	RET

@@ -40,5 +40,5 @@ func Frames(inner, outer Region) Region {
 // As returns so many bytes from the start of r, for a field that begins a larger structure.
 func (r Region) As(bytes uintptr) Region { return Region{r.from, uint16(bytes)} }
 
-// Fetch asks for the memory to be brought into the second-level cache. It does not wait for it.
+// Fetch does not wait. It takes the memory from other cores' caches, as a write would, so it does not suit what they share.
 func (r Region) Fetch() { fetch(r.from, r.from+uintptr(r.bytes)) }
