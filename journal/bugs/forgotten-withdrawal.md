@@ -38,6 +38,8 @@ An independent test used real processes, and ran each case once unless a number 
 - Five racks were recovered from a coordinator that had missed a rotation, a revoked grant and an account's deletion, and then needed a forced seal. With `--keep-access` all three were back, as the manual says. With `--renew-access` the keys, the token, its delegation key, the public container and the deleted account's key were all refused. An issuer, a grant and an account that were added afterwards worked.
 - `coordinator recover --renew-access` was started eight times, and killed after 0.2 to 1.9 s if it still ran, as it did four times. Every other time the coordinators were then restarted too. Twice the accounts stayed closed until `account reopen`, and otherwise they were renewed. The old key and the public container admitted nobody afterwards.
 - One cluster had a loss under 0.8.0, two with mixed nodes, and one with every node upgraded, and was then taken back to 0.8.0, upgraded again and finalized. The upgrade, restarts and two rebuilds closed nothing. A renewal was refused beside old nodes, and one at format 8 held under 0.8.0. While the leader was of 0.8.0, the verdict did not name the closed accounts, though the 503 did. A front-end of 0.8.0 answered 503 for a public container 4 s after a loss, also with no new node beside it.
+- All coordinators were killed 0.25 s and 0.6 s after the command had set about renewing an account with 3,000 public containers. The old key and a sample of 100 containers got 503 until there was a leader again, which finished the renewal. It was not checked how far the first had come.
+- With one rack of three down, a renewal left the account closed, and was finished once the rack was back. One just after finalize, with a storage node wiped, ended the old keys and stopped no node.
 - A promotion with no answer changed nothing, and one with `--renew-access` ended every key and signature.
 
 Three cases failed: [renewed-key-restored](renewed-key-restored.md), [renewal-misses-secondary](renewal-misses-secondary.md) and [forgotten-key-stops-nodes](forgotten-key-stops-nodes.md). A forced seal of nothing also claimed to have renewed access, which had been mended meanwhile.
