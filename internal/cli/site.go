@@ -201,7 +201,7 @@ func (a accounts) showSite(cmd *cobra.Command, name string, err error) error {
 	described := map[string]any{"account": name, "role": link.Standing.Role.String(), "term": link.Standing.Term, "seeding": link.Seeding, "deposed": link.Deposed}
 	described["state"], described["untold_sites"] = link.State(), len(link.Partings)
 	if lastSync != 0 {
-		described["last_sync_time"] = lastSync.Time()
+		described["last_sync_time"] = lastSync.Time().Truncate(time.Second) // As Last-Modified is, or a later write could seem earlier.
 	}
 	return show(cmd, described, func(w io.Writer) {
 		fmt.Fprintf(w, "This cluster:\t%s, in term %d\n", link.Standing.Role, link.Standing.Term)

@@ -126,7 +126,7 @@ func TestAWriteThatTheSecondaryLacksIsDatedAfterItsLastSyncTime(t *testing.T) {
 
 	second.StartNodes(second.IDs(admin.Frontend)...)
 	second.AwaitHealthy()
-	if shown := lastSync().Truncate(time.Second); dated.Before(shown) {
+	if shown := lastSync(); dated.Before(shown) {
 		t.Errorf("the secondary lacks a write that is dated %s before its Last Sync Time", shown.Sub(dated))
 	}
 }

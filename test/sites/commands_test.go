@@ -39,6 +39,9 @@ func TestTheCommandsLinkAndFailOverRealClustersOverHTTPS(t *testing.T) {
 		}
 		return nil
 	})
+	if shown.LastSync.Nanosecond() != 0 {
+		t.Errorf("the Last Sync Time is %s, so a write later in that second would have an earlier Last-Modified", shown.LastSync)
+	}
 	if first.JSON(&shown, "site", "failover", "tidewater", "--to", second.Dir); shown.Role != "secondary" {
 		t.Errorf("the old primary is %s", shown.Role)
 	}
