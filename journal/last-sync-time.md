@@ -27,9 +27,22 @@ A watermark between the two saw an empty outbox. That is [sync-time-passes-write
 ## Splits, merges, failovers and upgrades
 
 The closed timestamp is the time of a record in the range's log, so it needs no state of its own. A next owner replays it, both halves of a split inherit it with the checkpoint, and a merge keeps the later of two.
-A forced recovery that forgets a range's log forgets its closed timestamps too. It also stops the link.
+A forced recovery that forgets a range's log forgets its closed timestamps too. It also stops the link, and [ends the promise](#after-an-accepted-loss).
 
 Nothing new is stored, so this does not wait for format 9. An owner of 0.8.0 ignores the request for a closed timestamp, and is as it was. A secondary of 0.8.0 finds no `AcceptedAt` in the progress, and then hides only a time that is in the future.
+
+## After an accepted loss
+
+A write after a loss at the primary can be dated before a Last Sync Time that has been published. An independent test showed it on real processes. Both sites' calendars were ten minutes ahead, and the primary's was set back while the secondary was down.
+The primary was then recovered from a coordinator's old disk, which lost its logs. Its next write was dated 9 min 39 s before the time that the secondary showed. It takes both faults, since a range that has lost its log dates its writes by the calendar.
+
+This has not been fixed. The promise was narrowed instead, for these reasons.
+
+| option | why not |
+| --- | --- |
+| The primary asks the secondary for the time, and passes it before it reopens the account | In that run the recovery had forgotten the link itself, so the primary had nobody to ask. Where it remembers, it would serve nothing until the other site answers. |
+| The secondary withdraws its time when it hears of the loss | It may never hear, and a client may have read the time already. It would also hide the number by which an operator chooses whether to promote. |
+| Every storage node keeps the highest calendar that it has seen, and ranges start from that after a loss | It is the only one that could nearly work. It needs a new stored field and steady writes on every node, and still fails once those nodes are written off. It would date every account's writes in the future after one wrong step. |
 
 ## The cost
 

@@ -35,3 +35,8 @@ A spool that is offered an earlier change answers with its horizon. The sender a
 
 Each range of an account that has had events logs one more record every ten minutes. An idle account costs one read. A spool keeps about ten minutes of seen rows, where it kept an hour, but keeps them all for as long as any of the account's ranges has a backlog.
 Horizons rise only from format 9 on, since an owner of 0.8.0 lets all that is below one pass. Until then the rows pile up, at about 30 bytes and the spool's name for each change.
+
+## Attempts to break it
+
+**Held.** An independent test in virtual time isolated owners, or held their connections one way for 20 s, around each of three tenth minutes, when the leader trims. Ranges were moved, split and merged meanwhile. In six seeds of about 11,500 changes, the feed had each acknowledged one exactly once.
+So it did in the three runs on real processes that [tried the Last Sync Time](sync-time-passes-write.md#attempts-to-break-it), two of them with nodes of 0.8.0. Neither test was shown to fail on the old code, and none kept an owner stopped in the middle of a delivery for a whole trim.
