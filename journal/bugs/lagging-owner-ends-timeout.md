@@ -45,3 +45,10 @@ Every timer now starts a little late, so a message's `ExpirationTime` would some
 
 A request reads no more clocks than before, and takes no more locks. A blob's row has two or three more bytes, since its age now starts a little after its timestamp. Timers end late by about a heartbeat's round trip.
 A leader of 0.8.0 sends no slack, and a server of 0.8.0 ignores it, so the promise holds once all nodes have been upgraded. It does not wait for format 9.
+
+## Attempts to break it
+
+**Held.** An independent test in virtual time delayed the servers' heartbeats by up to 0.7 s in either direction, while it restarted leaders and servers, and moved, split and merged six queues' ranges. In six seeds, 2,649 messages with a timeout of 4 s were delivered. The soonest came back after 4.007 s, and the median after 4.2 to 4.5 s.
+With the middle of the round trip put back, the first seed gave 3.92 s. A shorter form is now `TestNoMessageComesBackEarlyAmidSlowLinksElectionsAndMoves`, in `test/harness`.
+
+The package's own tests noticed each of the three mutations of the bounds. A second reader found the replaced tests of the follower no weaker: they now give exact bounds, and the falls that three of them tried are among the random ones of `TestTheBoundsEncloseTheLeadersTimeOnAnyLink`.
