@@ -255,9 +255,16 @@ func TestAnEncryptedBackupInAnotherClustersContainer(t *testing.T) {
 		t.Errorf("with a bad signature: %v", err)
 	}
 	create(source, url, trust, "--key-file", key)
-	if again := create(source, url, trust, "--key-file", key); again.BytesCopied > 0 {
-		t.Errorf("with nothing new, the second backup is %+v", again)
-	}
+	source.Await("a backup that copies nothing", func() error {
+		const indexerTurn = 256 // The tag indexer rewrites one row as it begins and ends a turn, about once a minute.
+		again := create(source, url, trust, "--key-file", key)
+		if again.BytesCopied > indexerTurn {
+			t.Fatalf("with nothing new, the next backup is %+v", again)
+		} else if again.BytesCopied > 0 {
+			return fmt.Errorf("it is %+v", again)
+		}
+		return nil
+	})
 	for _, b := range must.Get(backups.NewListBlobsFlatPager(nil).NextPage(t.Context())).Segment.BlobItems {
 		stored := must.Get(io.ReadAll(must.Get(backups.NewBlobClient(*b.Name).DownloadStream(t.Context(), nil)).Body))
 		if bytes.Contains(stored, []byte("consignee")) || bytes.Contains(stored, []byte(source.Account)) {
