@@ -116,3 +116,25 @@ comes back in another rack in the instant between the choice of an extent's node
 
 Erasure coding was tried during a rolling upgrade from 4ec3250f, on seven racks and under the checked load: `TestBlobsAreCodedThroughoutARollingUpgrade`. With three storage nodes upgraded, the coordinators went forward, back and forward again.
 At three stages coding was turned off and on, and a disk was emptied. Every check passed in its first run, of 18,980 attempts, and all blobs were read back without three racks' fragments.
+
+### The stopped migration, by the manual
+
+An independent test followed the manual with the real releases and Python's SDKs, in fourteen runs. Each stored every kind of blob, with snapshots, tags, leases and uncommitted blocks, and tables and queues, and compared all that it could read after the raise and after the finalize.
+
+| what was tried | outcome |
+| --- | --- |
+| Formats 2, 6 and 7, and 7 under 0.8.0, killed at the first raised label and three more times | Held. |
+| 0.8.0 killed in its finalize, with the coordinators at 8 and the storage nodes at 6 or 7; or as it began to migrate format 2 | Held. |
+| The new `strake up` and the new commands, beside the running old cluster | They were refused, and no label changed. |
+| The old `strake up`, after one coordinator had been raised | Held. With format 2 that coordinator refused to start, and 0.8.0 went over to format 8. |
+| Two coordinators of three lost, with `format = 8` and a rebuild; or one and a storage node wiped | Held. |
+| Backups of formats 2 and 7, restored afterwards | Held. |
+| In eight more runs, a restore that was killed under formats 2, 6 and 7, and under 0.8.0 at 6 | Held. The new command finished it, before the finalize or after. |
+
+In three runs the facts of a queue differed. In the two that were read in full, `ExpirationTime` was a second later, as it is after any outage that goes uncounted.
+
+One deleted test had left a gap: a forced recovery from a coordinator that has missed a rebuild at format 6. A finalize used to wait for every coordinator, and the stopped migration does not, while this build skips no numbers.
+The two recoveries can then have the same number, but the random place of the first keeps the nodes out, and a rebuild loses nothing. `TestARecoveryAfterARebuildAtFormat6ThatItsSurvivorMissed` now checks that.
+Its first form failed in 4 runs of 5, because `Reload` in `test/cluster` undoes an `Install`. The two tests of rival recoveries had that fault too, and so started some nodes with 0.8.0. They pass with this build as well.
+
+Two tests were loosened for this release, and a second reader let both stand. A message's shown end may differ by under 2 s and not 1 s, since it is now rounded where it was cut. Replicas without a record are dropped after a rebuild, but only if all are empty, as the manual says.

@@ -38,10 +38,10 @@ func startAtFormat6(t *testing.T, racks ...string) *cluster.Cluster {
 	return c
 }
 
-// upgrade stops every node, and starts some with this build.
+// upgrade stops every node, and starts some with this build. It stores that choice, or a Reload would bring the old one back.
 func upgrade(t *testing.T, c *cluster.Cluster, ids ...string) {
 	c.Kill(c.IDs("")...)
-	c.Install(cluster.Binary(t), c.IDs("")...)
+	must.Succeed(t, local.Update(c.Cluster, func() error { c.Install(cluster.Binary(t), c.IDs("")...); return nil }))
 	c.StartNodes(ids...)
 }
 
@@ -129,4 +129,61 @@ func TestTwoRecoveriesWithTheSameNumberAreKeptApart(t *testing.T) {
 	c.JSON(nil, "coordinator", "rebuild", "--accept-data-loss", "--keep-access")
 	c.StartNodes(halves[0]...)
 	c.AwaitStatus("every node to be up", (*admin.Status).AllUp)
+}
+
+// One coordinator misses a rebuild at format 6, which records no lineage, and is the only one with a disk after the upgrade.
+// The recovery must go on from that rebuild if it can hear the nodes. If it cannot, they stay out, and a rebuild then loses nothing.
+func TestARecoveryAfterARebuildAtFormat6ThatItsSurvivorMissed(t *testing.T) {
+	t.Parallel()
+	for _, nodesDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("nodes down: ", nodesDown), func(t *testing.T) {
+			t.Parallel()
+			c := startAtFormat6(t, "a", "b", "c", "d")
+			coordinators, storage := c.IDs(admin.Coordinator), c.IDs(admin.Extent)
+			must.Get(c.Clients().Blobs.CreateContainer(t.Context(), "scans", nil))
+			awaitMirror(c)
+			c.Kill("c3")
+			c.Wipe("c1", "c2")
+			c.StartNodes("c1", "c2")
+			c.Reload()
+			c.Await("the rebuild", func() error {
+				_, err := cluster.RunWith(cluster.Format8.Binary(t), "coordinator", "rebuild", "--dir", c.Dir)
+				return err
+			})
+			used := c.AwaitStatus("the nodes to follow", func(s *admin.Status) bool { return allStorageUp(s) && s.Serving() }).Streams.Manager
+			must.Get(c.Clients().Blobs.UploadBuffer(t.Context(), "scans", "label", []byte("kept"), nil))
+
+			c.Wipe("c1", "c2")
+			upgrade(t, c, coordinators...)
+			if !nodesDown {
+				c.StartNodes(storage...)
+				c.Await("the nodes to tell of the rebuild", func() error {
+					order, err := c.Admin.NextRecovery(t.Context())
+					if err == nil && order.Number <= used.Recovery() {
+						err = fmt.Errorf("the next recovery would have the number %d", order.Number)
+					}
+					return err
+				})
+			}
+			c.Reload()
+			checkWaiting(t, c, "have lost their disks")
+			c.JSON(nil, "coordinator", "recover", "--accept-data-loss", "--keep-access")
+			if !nodesDown {
+				if now := c.AwaitStatus("the nodes to follow", allStorageUp).Streams.Manager; now.Recovery() <= used.Recovery() {
+					t.Errorf("the managers had epoch %d, and now have %d", used, now)
+				}
+				return
+			}
+			c.StartNodes(storage...)
+			awaitLogged(c, "has seen a recovery of which this leader knows nothing", storage...)
+			loseCoordinators(c)
+			c.JSON(nil, "coordinator", "rebuild")
+			c.AwaitHealthy()
+			content := make([]byte, 4)
+			must.Get(c.Clients().Blobs.DownloadBuffer(t.Context(), "scans", "label", content, nil))
+			if string(content) != "kept" {
+				t.Errorf("the blob has %q", content)
+			}
+		})
+	}
 }
