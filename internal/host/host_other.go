@@ -23,6 +23,9 @@ func Overloaded() func() bool { return func() bool { return false } }
 // IdleProcessors takes all processors to be idle on this system.
 func IdleProcessors() func() float64 { return func() float64 { return float64(runtime.GOMAXPROCS(0)) } }
 
+// ReadTicks cannot tell on this system, and gives zeros.
+func ReadTicks() Ticks { return Ticks{} }
+
 // Uptime cannot tell on this system, and gives no name.
 func Uptime() (boot string, elapsed time.Duration) { return "", 0 }
 

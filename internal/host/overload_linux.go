@@ -96,12 +96,25 @@ func ProcessTime() time.Duration {
 
 func readUsage() usage {
 	u := usage{at: time.Now(), process: ProcessTime()}
-	var allowed unix.CPUSet
-	if stat, err := os.ReadFile("/proc/stat"); err == nil && unix.SchedGetaffinity(0, &allowed) == nil {
-		u.busyTicks, u.allTicks = countTicks(stat, allowed.IsSet)
-		u.runQueue = runQueueOf(stat)
-	}
+	stat, ticks := readStat()
+	u.busyTicks, u.allTicks = ticks.Busy, ticks.Busy+ticks.Idle // Time that the hypervisor took was not ours to use.
+	u.runQueue = runQueueOf(stat)
 	return u
+}
+
+// ReadTicks sums the processors that this process may run on. It gives zeros if the system does not tell.
+func ReadTicks() Ticks {
+	_, ticks := readStat()
+	return ticks
+}
+
+func readStat() ([]byte, Ticks) {
+	var allowed unix.CPUSet
+	stat, err := os.ReadFile("/proc/stat")
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return nil, Ticks{}
+	}
+	return stat, countTicks(stat, allowed.IsSet)
 }
 
 func runQueueOf(stat []byte) float64 {
@@ -112,8 +125,8 @@ func runQueueOf(stat []byte) float64 {
 }
 
 // countTicks sums the lines of /proc/stat that describe the chosen processors.
-func countTicks(stat []byte, chosen func(processor int) bool) (busy, all int64) {
-	const idle, awaitingDisk, stolen = 4, 5, 8 // Columns. Time that the hypervisor took was not ours to use.
+func countTicks(stat []byte, chosen func(processor int) bool) (sum Ticks) {
+	const idle, awaitingDisk, stolen = 4, 5, 8 // Columns.
 	for line := range bytes.Lines(stat) {
 		rest, isProcessor := bytes.CutPrefix(line, []byte("cpu"))
 		if !isProcessor {
@@ -123,15 +136,19 @@ func countTicks(stat []byte, chosen func(processor int) bool) (busy, all int64) 
 		if number, _ := strconv.Atoi(string(columns[0])); rest[0] == ' ' || len(columns) <= stolen || !chosen(number) {
 			continue
 		}
-		for column := 1; column < stolen; column++ {
+		for column := 1; column <= stolen; column++ {
 			ticks, _ := strconv.ParseInt(string(columns[column]), 10, 64)
-			all += ticks
-			if column != idle && column != awaitingDisk {
-				busy += ticks
+			switch column {
+			case idle, awaitingDisk:
+				sum.Idle += ticks
+			case stolen:
+				sum.Stolen += ticks
+			default:
+				sum.Busy += ticks
 			}
 		}
 	}
-	return busy, all
+	return sum
 }
 
 // processShareSince is in processors.

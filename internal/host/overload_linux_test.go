@@ -15,8 +15,8 @@ procs_running 5
 	if got := runQueueOf([]byte(stat)); got != 2.5 {
 		t.Errorf("the run queue is %v", got)
 	}
-	if busy, all := countTicks([]byte(stat), func(processor int) bool { return processor == 1 }); busy != 38 || all != 75 {
-		t.Errorf("%d of %d ticks were busy", busy, all)
+	if got := countTicks([]byte(stat), func(processor int) bool { return processor == 1 }); got != (Ticks{Busy: 38, Idle: 37, Stolen: 6}) {
+		t.Errorf("the ticks are %+v", got)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/host"
 	"strake/test/lab/network"
 	"strake/test/lab/quota"
 	"strake/test/must"
@@ -177,15 +178,10 @@ time=2027-01-08T12:00:04.000Z level=INFO msg="range map: server-up" node=c2 serv
 	}
 }
 
-func TestHostLoadCountsUsableProcessorsAndFindsThePeak(t *testing.T) {
-	const stat = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 1 2 3 100 10 4 5 6 0 0\ncpu1 7 7 7 7 7 7 7 7 0 0\nintr 5\n"
-	if got, want := parseCPUTimes(stat, func(cpu int) bool { return cpu != 1 }), (cpuTimes{21, 131}); got != want {
-		t.Errorf("got %v, want %v", got, want)
-	}
-	samples := []cpuTimes{{}}
-	for _, busy := range []int64{0, 0, 0, 80, 80, 80, 80, 80, 0, 0} {
-		last := samples[len(samples)-1]
-		samples = append(samples, cpuTimes{last.busy + busy, last.all + 100})
+func TestHostLoadCountsStolenTimeAndFindsThePeak(t *testing.T) {
+	samples := []host.Ticks{{}}
+	for _, used := range []int64{0, 0, 0, 80, 80, 80, 80, 80, 0, 0} {
+		samples = append(samples, samples[len(samples)-1].Add(host.Ticks{Busy: used / 2, Stolen: used / 2, Idle: 100 - used}))
 	}
 	if got, want := summarizeLoad(samples), (hostLoad{Mean: 0.4, Peak: 0.8}); got != want {
 		t.Errorf("got %v, want %v", got, want)

@@ -43,6 +43,7 @@ type caller struct {
 	head, toSign []byte
 	// uncertain means that an earlier attempt at the last request may have been applied.
 	uncertain bool
+	trail     trail
 }
 
 func (r *runner) newCaller() *caller {
@@ -53,6 +54,7 @@ func (r *runner) newCaller() *caller {
 // returns that status. The answer is in c.response.
 func (c *caller) call(q request) (status int, err error) {
 	c.settle()
+	c.trail.method, c.trail.path, c.trail.key = q.method, q.path, q.key
 	began, crowd, pause := time.Now(), c.crowd.Load(), retryPause
 	if crowd != nil {
 		pause = crowdRetryPause
@@ -67,10 +69,11 @@ func (c *caller) call(q request) (status int, err error) {
 		var sent bool
 		sent, err = l.exchange(c.waiter, head, body, &c.response, now, c.options.AttemptTimeout, crowd != nil)
 		f.inFlight.Add(-1)
+		status = c.response.StatusCode()
+		c.trail.add(attempt{now, l, status, err})
 		if errors.Is(err, errNoConnection) {
 			continue
 		}
-		status = c.response.StatusCode()
 		if crowd != nil && err == nil {
 			crowd.add(status, now)
 		}
@@ -109,6 +112,7 @@ func (c *caller) settle() {
 
 // step makes one of the workload's requests.
 func (c *caller) step() outcome {
+	c.trail.clear()
 	defer c.settle()
 	defer c.response.release()
 	return c.workload.step(c)

@@ -30,6 +30,7 @@ type client struct {
 	finished  func(c *client, now time.Time) // It follows each request.
 
 	due     time.Time
+	ready   time.Time   // When it was due, or later if it had to wait for a free client.
 	started atomic.Bool // A connection may also wake the coroutine after its request has ended.
 }
 
@@ -40,8 +41,8 @@ func (r *runner) newClient(record *recorder, finished func(*client, time.Time)) 
 	return c
 }
 
-func (c *client) start(due time.Time) {
-	c.due = due
+func (c *client) start(due, ready time.Time) {
+	c.due, c.ready = due, ready
 	c.started.Store(true)
 	c.coroutine.Wake()
 }
@@ -49,20 +50,27 @@ func (c *client) start(due time.Time) {
 func (c *client) serve(stay loop.Stay) {
 	if c.started.Swap(false) {
 		c.caller.stay = stay
-		c.finished(c, c.record.add(c.caller.step(), c.due))
+		outcome := c.caller.step()
+		now := c.record.add(outcome, c.due)
+		c.record.addTrail(&c.caller.trail, outcome.class, c.due, c.ready, now)
+		c.finished(c, now)
 	}
 }
 
 // saturate has each of the plan's clients make its next request as soon as the last is answered.
 func (r *runner) saturate(group *sync.WaitGroup, record *recorder, plan Plan, end time.Time) {
+	clients := cmp.Or(plan.Clients, closedLoopClients)
+	for i := range record.seconds {
+		record.seconds[i].inFlight.Store(int64(clients))
+	}
 	again := func(c *client, now time.Time) {
 		if now.Before(end) && r.ctx.Err() == nil {
-			c.start(now)
+			c.start(now, now)
 		} else {
 			group.Done()
 		}
 	}
-	for range cmp.Or(plan.Clients, closedLoopClients) {
+	for range clients {
 		group.Add(1)
 		again(r.newClient(record, again), time.Now())
 	}
@@ -80,6 +88,8 @@ type schedule struct {
 	// The task's own.
 	next, clients int
 	wakeAt        time.Time
+	stuck         bool      // The next request has found every client busy.
+	freed         time.Time // When the last that did so got one.
 
 	mu      wait.SpinMutex
 	idle    []*client // The last has the warmest buffers.
@@ -109,7 +119,7 @@ func (s *schedule) Run(now time.Time) {
 			return
 		case now.Sub(due) > cmp.Or(s.plan.ShedAfter, s.end.Sub(due)+drainTimeout):
 			s.record.add(outcome{class: classUnsent, err: errUnsent}, due)
-		case !s.startRequest(due):
+		case !s.startRequest(due, now):
 			return
 		}
 		s.next++
@@ -118,27 +128,37 @@ func (s *schedule) Run(now time.Time) {
 }
 
 // startRequest reports false if every client is busy. The task is then woken when one finishes.
-func (s *schedule) startRequest(due time.Time) bool {
+func (s *schedule) startRequest(due, now time.Time) bool {
 	mayAdd := s.clients < cmp.Or(s.plan.Clients, openLoopClients)
-	c := s.takeIdle(!mayAdd)
+	c, idle := s.takeIdle(!mayAdd)
 	if c == nil && mayAdd {
 		c = s.runner.newClient(s.record, s.noteIdle)
 		s.clients++
 	}
-	if c != nil {
-		c.start(due)
+	if s.stuck {
+		s.freed = now
 	}
-	return c != nil
+	s.stuck = c == nil
+	if s.stuck {
+		return false
+	}
+	ready, held := due, s.freed.After(due)
+	if held {
+		ready = s.freed
+	}
+	s.record.addStart(due, s.clients-idle, held)
+	c.start(due, ready)
+	return true
 }
 
-func (s *schedule) takeIdle(orAwait bool) (c *client) {
+func (s *schedule) takeIdle(orAwait bool) (c *client, left int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if last := len(s.idle) - 1; last >= 0 {
 		c, s.idle = s.idle[last], s.idle[:last]
 	}
 	s.awaited = c == nil && orAwait
-	return c
+	return c, len(s.idle)
 }
 
 func (s *schedule) allAreIdle() bool {

@@ -125,7 +125,7 @@ func (f *folder) read(c *caller, b *container, method string) error {
 // list asks for the first names in the folder.
 func (f *folder) list(c *caller, b *container) error {
 	c.path = appendAll(c.path[:0], "/", b.name)
-	q := request{service: blobService, method: http.MethodGet, path: c.path}
+	q := request{service: blobService, method: http.MethodGet, path: c.path, key: f.prefix}
 	q.query = c.with("comp", "list", "maxresults", strconv.Itoa(listedNames), "prefix", f.prefix, "restype", "container")
 	if err := c.expect(q, http.StatusOK, http.StatusOK); err != nil {
 		return err

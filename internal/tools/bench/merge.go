@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// Merge combines the reports of generators that ran together.
+// Merge combines the reports of generators that ran together, and leaves them as they are.
 func Merge(reports []*Report) (*Report, error) {
-	merged := reports[0]
+	merged := reports[0].copy()
 	for _, other := range reports[1:] {
 		alike := func(a, b *Stage) bool { return a.Offered == b.Offered && len(a.Seconds) == len(b.Seconds) }
 		if other.Seed != merged.Seed || !slices.EqualFunc(merged.Stages, other.Stages, alike) {
@@ -21,6 +21,17 @@ func Merge(reports []*Report) (*Report, error) {
 		stage.summarize()
 	}
 	return merged, nil
+}
+
+// copy shares nothing that absorb changes.
+func (r Report) copy() *Report {
+	r.Stages = slices.Clone(r.Stages)
+	for i, stage := range r.Stages {
+		own := *stage
+		own.Seconds, own.Examples = slices.Clone(own.Seconds), slices.Clone(own.Examples)
+		r.Stages[i] = &own
+	}
+	return &r
 }
 
 // absorb keeps the servers' figures as they are, since each generator that can
@@ -38,5 +49,8 @@ func (s *Stage) absorb(other *Stage) {
 			s.Seconds[i].Rest[c] = Histogram{}.add(s.Seconds[i].Rest[c]).add(other.Seconds[i].Rest[c])
 			s.Seconds[i].Hot[c] = Histogram{}.add(s.Seconds[i].Hot[c]).add(other.Seconds[i].Hot[c])
 		}
+		s.Seconds[i].Vitals = s.Seconds[i].Vitals.beside(other.Seconds[i].Vitals)
+		s.Seconds[i].Slow += other.Seconds[i].Slow
+		s.Seconds[i].Slowest = slowestOf(slices.Concat(s.Seconds[i].Slowest, other.Seconds[i].Slowest), maxSlowest)
 	}
 }

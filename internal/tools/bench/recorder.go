@@ -50,7 +50,11 @@ type recorder struct {
 	examples      []string
 }
 
-type liveSecond struct{ rest, hot [classCount]liveHistogram }
+type liveSecond struct {
+	rest, hot [classCount]liveHistogram
+	liveVitals
+	slowRequests
+}
 
 func newRecorder(timed time.Time, duration time.Duration) *recorder {
 	return &recorder{timed: timed, duration: duration, seconds: make([]liveSecond, (duration+time.Second-1)/time.Second)}
@@ -68,14 +72,48 @@ func (r *recorder) add(o outcome, due time.Time) time.Time {
 	if r.slots != nil {
 		r.slots.add(o, due.Sub(r.timed), now.Sub(r.timed))
 	}
-	if at := due.Sub(r.timed); at >= 0 && at < r.duration {
-		histograms := &r.seconds[at/time.Second].rest
+	if second := r.secondOf(due); second != nil {
+		histograms := &second.rest
 		if o.hot {
-			histograms = &r.seconds[at/time.Second].hot
+			histograms = &second.hot
 		}
 		histograms[o.class][bucketOf(now.Sub(due))].Add(1)
 	}
 	return now
+}
+
+// secondOf returns nil outside the timed part.
+func (r *recorder) secondOf(due time.Time) *liveSecond {
+	if at := due.Sub(r.timed); at >= 0 && at < r.duration {
+		return &r.seconds[at/time.Second]
+	}
+	return nil
+}
+
+// addStart is called only by the schedule.
+func (r *recorder) addStart(due time.Time, inFlight int, held bool) {
+	second := r.secondOf(due)
+	if second == nil {
+		return
+	}
+	if int64(inFlight) > second.inFlight.Load() {
+		second.inFlight.Store(int64(inFlight))
+	}
+	if held {
+		second.held.Add(1)
+	}
+}
+
+// addTrail records how a request that has just ended was sent.
+func (r *recorder) addTrail(t *trail, c class, due, ready, now time.Time) {
+	second := r.secondOf(due)
+	if second == nil || len(t.attempts) == 0 {
+		return
+	}
+	second.late[bucketOf(t.attempts[0].sent.Sub(ready))].Add(1)
+	if now.Sub(due) > SlowAfter {
+		second.addSlow(t, c, due, now)
+	}
 }
 
 func (r *recorder) addError(err error) {
@@ -95,6 +133,8 @@ func (r *recorder) second(i int) (s Second) {
 	for c := range classCount {
 		s.Rest[c], s.Hot[c] = r.seconds[i].rest[c].snapshot(), r.seconds[i].hot[c].snapshot()
 	}
+	s.Vitals = r.seconds[i].vitals()
+	s.Slow, s.Slowest = r.seconds[i].slow()
 	return s
 }
 
@@ -104,11 +144,12 @@ func (r *recorder) showProgress(w io.Writer, ended int) {
 	if ended == 0 {
 		return
 	}
-	all := gather([]Second{r.second(ended - 1)}, anyRequest)
+	second := r.second(ended - 1)
+	all, v := gather([]Second{second}, anyRequest), second.Vitals
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fmt.Fprintf(w, "%4d s %8d requests/s   p50 %6.2f   p99 %7.2f   worst %8.2f ms   failed %d   wrong %d\n",
-		ended, all.count(), all.quantile(0.5), all.quantile(0.99), all.quantile(1), r.failed, r.wrong)
+	fmt.Fprintf(w, "%4d s %8d requests/s   p50 %6.2f   p99 %7.2f   worst %8.2f ms   failed %d   wrong %d   stolen %2.0f%%   late %6.2f ms   in flight %d\n",
+		ended, all.count(), all.quantile(0.5), all.quantile(0.99), all.quantile(1), r.failed, r.wrong, 100*v.Stolen, v.LateMs(), v.InFlight)
 }
 
 func (r *recorder) fill(stage *Stage) {

@@ -43,8 +43,14 @@ type Stage struct {
 	Trial *Trial `json:"experiment,omitempty"`
 }
 
-// Second holds the waits of the requests that were due in one second, by class.
-type Second struct{ Rest, Hot [classCount]Histogram }
+// Second describes the requests that were due in one second.
+type Second struct {
+	Rest, Hot [classCount]Histogram // Their waits, by class.
+	Vitals    Vitals
+
+	Slow    int64         `json:",omitempty"` // So many took over SlowAfter.
+	Slowest []SlowRequest `json:",omitempty"` // At most maxSlowest of those, the slowest first.
+}
 
 // Latency summarises some requests. Times are in milliseconds.
 type Latency struct {
@@ -125,9 +131,13 @@ func missedWindows(seconds []Second, selected selector) []int {
 	return missed
 }
 
+func (s *Stage) span(from, to int) []Second {
+	return s.Seconds[min(from, len(s.Seconds)):min(to, len(s.Seconds))]
+}
+
 // Between summarises the latencies of the requests that were due from one second until another.
 func (s *Stage) Between(from, to int) Summary {
-	seconds := s.Seconds[min(from, len(s.Seconds)):min(to, len(s.Seconds))]
+	seconds := s.span(from, to)
 	sum := Summary{
 		All:  latency("all", gather(seconds, anyRequest)),
 		Hot:  latency("the hot depot or key", gather(seconds, hotRequest)),

@@ -20,6 +20,7 @@ type request struct {
 	contentType string
 	ifMatch     []byte
 	body        []byte
+	key         string // The partition key or prefix, if the path does not name it.
 }
 
 func (q *request) putsBlob() bool {

@@ -66,7 +66,7 @@ func (t *table) put(c *caller, pk partitionKey, row int, version uint32) request
 
 func (t *table) insert(c *caller, pk partitionKey, row int) error {
 	c.path, c.body = appendAll(c.path[:0], "/", t.name), t.appendEntity(c, c.body[:0], pk, row, 0)
-	q := request{service: tableService, method: http.MethodPost, path: c.path, contentType: jsonType, body: c.body}
+	q := request{service: tableService, method: http.MethodPost, path: c.path, contentType: jsonType, body: c.body, key: pk.name}
 	return c.expect(q, http.StatusNoContent, http.StatusConflict)
 }
 
@@ -77,18 +77,18 @@ func (t *table) delete(c *caller, pk partitionKey, row int) request {
 }
 
 // batchOf is a transaction with one operation for each of count rows.
-func batchOf(c *caller, first, count int, appendOperation func(b []byte, row int) []byte) request {
+func batchOf(c *caller, pk partitionKey, first, count int, appendOperation func(b []byte, row int) []byte) request {
 	b := append(c.body[:0], "--batch\r\nContent-Type: multipart/mixed; boundary=changeset\r\n\r\n"...)
 	for row := first; row < first+count; row++ {
 		b = append(b, "--changeset\r\nContent-Type: application/http\r\nContent-Transfer-Encoding: binary\r\n\r\n"...)
 		b = append(appendOperation(b, row), "\r\n"...)
 	}
 	c.body, c.path = append(b, "--changeset--\r\n--batch--\r\n"...), append(c.path[:0], "/$batch"...)
-	return request{service: tableService, method: http.MethodPost, path: c.path, contentType: batchType, body: c.body}
+	return request{service: tableService, method: http.MethodPost, path: c.path, contentType: batchType, body: c.body, key: pk.name}
 }
 
 func (t *table) deleteBatch(c *caller, pk partitionKey, first, count int) error {
-	q := batchOf(c, first, count, func(b []byte, row int) []byte {
+	q := batchOf(c, pk, first, count, func(b []byte, row int) []byte {
 		b = t.appendPath(appendAll(b, "DELETE ", c.frontends[0].listeners[tableService].url), pk, row)
 		return append(b, " HTTP/1.1\r\nIf-Match: *\r\nDataServiceVersion: 3.0\r\n\r\n"...)
 	})
@@ -105,7 +105,7 @@ func (t *table) deleteBatch(c *caller, pk partitionKey, first, count int) error 
 // insertBatch adds count rows in one transaction. It gives each row's ETag to
 // inserted, unless an earlier attempt turns out to have succeeded.
 func (t *table) insertBatch(c *caller, pk partitionKey, first, count int, inserted func(row int, etag []byte)) error {
-	q := batchOf(c, first, count, func(b []byte, row int) []byte {
+	q := batchOf(c, pk, first, count, func(b []byte, row int) []byte {
 		b = appendAll(b, "POST ", c.frontends[0].listeners[tableService].url, "/", t.name, " HTTP/1.1\r\nContent-Type: application/json\r\n",
 			"Accept: application/json;odata=minimalmetadata\r\nPrefer: return-no-content\r\nDataServiceVersion: 3.0\r\n\r\n")
 		return t.appendEntity(c, b, pk, row, 0)
@@ -164,7 +164,7 @@ type rowVersion struct {
 func (t *table) scan(c *caller, pk partitionKey, first int, rows []rowVersion) (_ []rowVersion, complete bool, err error) {
 	filter := appendAll(c.body[:0], "PartitionKey eq '", pk.name, "' and RowKey ge '")
 	c.body, c.path = append(appendPadded(filter, first, rowDigits), '\''), appendAll(c.path[:0], "/", t.name, "()")
-	q := request{service: tableService, method: http.MethodGet, path: c.path, query: c.with("$filter", string(c.body), "$top", strconv.Itoa(scanRows))}
+	q := request{service: tableService, method: http.MethodGet, path: c.path, query: c.with("$filter", string(c.body), "$top", strconv.Itoa(scanRows)), key: pk.name}
 	if err := c.expect(q, http.StatusOK, http.StatusOK); err != nil {
 		return nil, false, err
 	}

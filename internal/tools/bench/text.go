@@ -7,6 +7,8 @@ import (
 	"text/tabwriter"
 )
 
+const shownSlowest = 5
+
 // WriteText writes the report for people.
 func (r *Report) WriteText(w io.Writer) {
 	for _, stage := range r.Stages {
@@ -18,6 +20,7 @@ func (r *Report) WriteText(w io.Writer) {
 			fmt.Fprintf(table, "%s\t%d\t%.2f\t%.2f\t%.2f\t%.1f\t%s\t\n", l.Name, l.Requests, l.P50, l.P99, l.P999, l.Worst, l.Verdict())
 		}
 		table.Flush()
+		stage.WriteSlowest(w, 0, len(stage.Seconds), shownSlowest)
 		for _, line := range slices.Concat(stage.Examples, stage.Findings()) {
 			fmt.Fprintln(w, line)
 		}
@@ -56,6 +59,9 @@ func (l Latency) Verdict() string {
 func (s *Stage) Findings() []string {
 	sum := s.Summary
 	lines := []string{fmt.Sprintf("%d s windows over target, by first second: hot %v, rest %v", WindowSeconds, sum.HotMisses, sum.RestMisses)}
+	if v := s.Vitals(0, len(s.Seconds)); v.InFlight > 0 {
+		lines = append(lines, "the generator: "+v.String())
+	}
 	if s.ServerCPU > 0 {
 		lines = append(lines, fmt.Sprintf("servers: %.1f µs of CPU a request, %.0f MB/s written, at most %.0f MiB resident; generator: %.1f µs",
 			sum.ServerMicros, float64(s.BytesWritten)/1e6/s.Duration.Seconds(), float64(slices.Max(s.ResidentBytes)>>20), sum.GeneratorMicros))
