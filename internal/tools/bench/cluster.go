@@ -83,7 +83,7 @@ func (g *Generator) SurgingKeys(jumped bool) []admin.Key {
 	case "blobs":
 		return []admin.Key{blobs, lastBlobs}
 	}
-	return []admin.Key{rows, lastRows, blobs, lastBlobs, admin.QueueKey(d.queues[0].name), admin.QueueKey(d.queues[len(d.queues)-1].name)}
+	return []admin.Key{rows, lastRows, blobs, lastBlobs, admin.QueueKey(w.queueName(d, 0)), admin.QueueKey(w.queueName(d, w.queuesEach-1))}
 }
 
 // Depot names one depot's share of a generator's data.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 )
 
@@ -32,12 +33,14 @@ type depots struct {
 	surging     [2]*depot
 	incarnation incarnation
 	retention   retention
+	queuesEach  int // Of a depot, over all generators.
 }
 
 type depot struct {
 	name       string
 	partitions []tracking
-	queues     []queue
+	queues     []queue // Those that this generator has.
+	queueShare float64 // Of this generator's requests to the depot.
 	folder     folder
 	hot        bool
 }
@@ -48,7 +51,7 @@ func newDepots(r *runner) *depots {
 		runner: r, table: table{r.name("tracking"), sizes{300, 1024}, r.noise}, container: container{r.name("documents"), r.noise},
 		messages: messageTracker{sizes: sizes{messageBytes, messageBytes}, noise: r.noise},
 		depots:   make([]depot, n), popularity: newPopularity(n, depotsZipf, r.options.Seed),
-		retention: retention{period: r.options.Shape.Retention},
+		retention: retention{period: r.options.Shape.Retention}, queuesEach: max(queuesPerDepot, int(math.Ceil(queueShare*float64(r.options.Shards)))),
 	}
 	for rank, i := range w.popularity.byRank {
 		scaled := func(most float64) int { return r.share(int(math.Ceil(most / math.Sqrt(float64(rank+1))))) }
@@ -57,18 +60,32 @@ func newDepots(r *runner) *depots {
 		d.hot = rank == surgingRanks[0] || rank == surgingRanks[1] && r.options.Surge.JumpAt > 0
 		d.folder.prefix, d.folder.id, d.folder.first = fmt.Sprintf("%s/%d/", d.name, shard), mix(uint64(i), uint64(shard)), scaled(mostDocuments)
 		d.folder.bytes = min(r.options.Shape.DocumentBytes, noiseBytes/2)
-		d.partitions, d.queues = make([]tracking, scaled(mostPartitionKeys)), make([]queue, r.share(queuesPerDepot))
+		d.partitions = make([]tracking, scaled(mostPartitionKeys))
 		for j := range d.partitions {
 			d.partitions[j].key = partitionKey{fmt.Sprintf("%s-%03d-%d", d.name, j, shard), mix(d.folder.id, uint64(j))}
 		}
-		for j := range d.queues {
-			d.queues[j] = queue{name: fmt.Sprintf("%s-%s-%d-%d", r.name("dispatch"), d.name, j, shard), id: mix(d.folder.id, uint64(j)), hot: d.hot}
-		}
+		w.dealQueues(d, rank)
 	}
 	for i, rank := range surgingRanks {
 		w.surging[i] = &w.depots[w.popularity.byRank[rank]]
 	}
 	return w
+}
+
+// dealQueues gives this generator its queues of a depot. The generators take them in turn, since the answers of a queue can be
+// checked only by one that makes all of its calls. One with more than its share calls them more often, at the expense of
+// its rows and documents there, and one with fewer less often, so that together they keep to the mix.
+func (w *depots) dealQueues(d *depot, rank int) {
+	for j := range w.queuesEach {
+		if (rank*w.queuesEach+j)%w.options.Shards == w.options.Shard {
+			d.queues = append(d.queues, queue{name: w.queueName(d, j), id: mix(d.folder.id, uint64(j)), hot: d.hot})
+		}
+	}
+	d.queueShare = queueShare * float64(len(d.queues)*w.options.Shards) / float64(w.queuesEach)
+}
+
+func (w *depots) queueName(d *depot, number int) string {
+	return fmt.Sprintf("%s-%s-%d", w.name("dispatch"), d.name, number)
 }
 
 func (w *depots) create(c *caller) error {
@@ -84,7 +101,7 @@ func (w *depots) cuts(ranges int) Cuts {
 		cuts.PartitionKeys = append(cuts.PartitionKeys, w.depots[i].name)
 	}
 	for _, i := range w.popularity.quantiles(ranges * 35 / 100) {
-		cuts.Queues = append(cuts.Queues, w.depots[i].queues[0].name)
+		cuts.Queues = append(cuts.Queues, w.queueName(&w.depots[i], 0))
 	}
 	for _, i := range w.popularity.quantiles(ranges * 10 / 100) {
 		cuts.Blobs = append(cuts.Blobs, w.depots[i].name)
@@ -125,12 +142,22 @@ func (w *depots) preload() []phase {
 			return w.container.put(c, d.folder.prefix, d.number, d.folder.content(&w.container, d.number))
 		}},
 		{fmt.Sprint(backlog, " messages"), backlog, func(c *caller, _ int) error {
-			return w.messages.send(c, w.depots[w.popularity.pick(c.random)].anyQueue(c))
+			for { // Every generator has a queue of some depot.
+				if q := w.depots[w.popularity.pick(c.random)].anyQueue(c); q != nil {
+					return w.messages.send(c, q)
+				}
+			}
 		}},
 	}
 }
 
-func (d *depot) anyQueue(c *caller) *queue { return &d.queues[c.random.IntN(len(d.queues))] }
+// anyQueue returns nil if this generator has none of the depot's.
+func (d *depot) anyQueue(c *caller) *queue {
+	if len(d.queues) == 0 {
+		return nil
+	}
+	return &d.queues[c.random.IntN(len(d.queues))]
+}
 
 // The mix, as the percentage below which each kind of request falls.
 const (
@@ -143,23 +170,42 @@ const (
 	blobHeads     = queueCalls + 3
 	blobListings  = blobHeads + 3
 	blobDownloads = blobListings + 3.5
+
+	queueShare = (queueCalls - rowScans) / 100.0
 )
+
+// roll turns a uniform number from 0 to 1 into a place in the mix, with this generator's share of queue calls.
+func (d *depot) roll(uniform float64) (dice float64) {
+	if uniform < d.queueShare {
+		return rowScans
+	}
+	dice = 100 * (1 - queueShare) * (uniform - d.queueShare) / (1 - d.queueShare)
+	if dice >= rowScans {
+		dice += queueCalls - rowScans
+	}
+	return dice
+}
+
+// choose draws a request: its depot, its place in the mix, and a number that picks its partition key.
+func (w *depots) choose(random *rand.Rand) (d *depot, dice float64, partition int) {
+	d, uniform, partition := &w.depots[w.popularity.pick(random)], random.Float64(), random.Int()
+	if surge := w.surge.Load(); surge > 0 && random.Float64() < w.options.Surge.Share {
+		d = w.surging[surge-1]
+		switch w.options.Surge.Target {
+		case "key":
+			return d, uniform * rowScans, 0
+		case "blobs":
+			return d, queueCalls + uniform*(100-queueCalls), partition
+		}
+	}
+	return d, d.roll(uniform), partition
+}
 
 func (w *depots) step(c *caller) outcome {
 	if deletion, made := w.deleteExpired(c); made {
 		return deletion
 	}
-	d, dice := &w.depots[w.popularity.pick(c.random)], 100*c.random.Float64()
-	partition := c.random.Int()
-	if surge := w.surge.Load(); surge > 0 && c.random.Float64() < w.options.Surge.Share {
-		d = w.surging[surge-1]
-		switch w.options.Surge.Target {
-		case "key":
-			dice, partition = dice*rowScans/100, 0
-		case "blobs":
-			dice = queueCalls + dice*(100-queueCalls)/100
-		}
-	}
+	d, dice, partition := w.choose(c.random)
 	p, q := &d.partitions[partition%len(d.partitions)], d.anyQueue(c)
 	if w.options.Shape.Empty {
 		if err := w.found(c, dice, d, p, q); err != nil {
