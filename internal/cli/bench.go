@@ -35,6 +35,11 @@ func benchCommand() *cobra.Command {
   blobs   4,000 blobs of 256 KiB
   queues  messages of 512 B, each sent, received and deleted
 
+Each second's line also shows the generator's own state: the share of its
+processors' time that a hypervisor stole, how late it began requests at p99, and
+the most in flight. The report lists the slowest requests over 1 s with their
+attempts, and --out has up to 100 of them for each second.
+
 With TLS, a generator makes two handshakes at a time to each port, so its figures
 leave out the storm of handshakes that many separate clients could cause.
 
