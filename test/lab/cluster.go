@@ -35,6 +35,7 @@ type cluster struct {
 	workspace *workspace
 	network   *network.Network
 	nodes     []*node
+	thieves   map[*network.Host]func() error // Each ends the theft of one machine's processors.
 
 	mu        sync.Mutex
 	processes []*process // All that were started in the background.
@@ -60,6 +61,9 @@ type process struct {
 	cmd   *exec.Cmd
 	ended chan struct{}
 	err   error // Set before ended is closed.
+
+	mu    sync.Mutex
+	holds int // So many faults keep it stopped.
 }
 
 func (p *process) hasEnded() bool {
@@ -83,7 +87,8 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	if c.shape.racks() >= 5 {
 		coordinators = 5
 	}
-	c.network, err = network.New(1+c.shape.Nodes+coordinators, c.shape.RoundTrip)
+	c.thieves = map[*network.Host]func() error{}
+	c.network, err = network.New(1+c.shape.machines()+coordinators, c.shape.RoundTrip)
 	if err != nil {
 		return err
 	}
@@ -118,10 +123,10 @@ func (c *cluster) configure(ctx context.Context) error {
 	hosts := map[string]*network.Host{}
 	for i, h := range c.network.Hosts[1:] {
 		hosts[h.Addr.String()] = h
-		if i < c.shape.Nodes {
-			fmt.Fprintf(&list, "%s r%d\n", h.Addr, i%c.shape.racks()+1)
+		if i < c.shape.machines() {
+			list.WriteString(strings.Repeat(fmt.Sprintf("%s r%d\n", h.Addr, i%c.shape.racks()+1), c.shape.PerMachine))
 		} else {
-			fmt.Fprintf(&list, "%s r%d coordinator\n", h.Addr, i-c.shape.Nodes+1)
+			fmt.Fprintf(&list, "%s r%d coordinator\n", h.Addr, i-c.shape.machines()+1)
 		}
 	}
 	file := c.workspace.path("hosts")
@@ -265,7 +270,7 @@ func (c *cluster) link(n *node) network.Link {
 	return c.shape.Link
 }
 
-// limit gives each storage node the shape's link and quota.
+// limit gives each storage machine the shape's link, and each of its nodes the quota.
 func (c *cluster) limit() (err error) {
 	for _, n := range c.nodes {
 		if !n.isCoordinator() {
@@ -276,17 +281,20 @@ func (c *cluster) limit() (err error) {
 	return err
 }
 
-// unlimit lifts every limit, and mends every link.
+// unlimit lifts every limit, mends every link, and ends every theft.
 func (c *cluster) unlimit() (err error) {
 	for _, n := range c.nodes {
 		n.host.SetLink(network.Link{})
-		err = errors.Join(err, n.group.Limit(0))
+		err = errors.Join(err, n.group.Limit(0), returnProcessors(c, n))
 	}
 	return err
 }
 
 // close ends every process, and copies the logs and the generators' reports to keepIn, unless that is empty.
 func (c *cluster) close(keepIn string) (err error) {
+	for _, stop := range c.thieves {
+		err = errors.Join(err, stop())
+	}
 	for _, p := range c.processes {
 		_ = p.cmd.Process.Kill() // All at once, so that none reacts to the others' end.
 	}
@@ -297,7 +305,7 @@ func (c *cluster) close(keepIn string) (err error) {
 		c.network.Close()
 	}
 	if keepIn != "" {
-		err = errors.Join(os.RemoveAll(c.dir()), os.CopyFS(keepIn, os.DirFS(c.workspace.dir)))
+		err = errors.Join(err, os.RemoveAll(c.dir()), os.CopyFS(keepIn, os.DirFS(c.workspace.dir)))
 	}
 	return errors.Join(err, c.workspace.remove())
 }

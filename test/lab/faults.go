@@ -7,9 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
-	"syscall"
 	"time"
 
 	"strake/internal/wait"
@@ -22,14 +22,15 @@ const narrowFactor = 20
 // fault is written KIND:TARGET@AT, or KIND:TARGET@AT+LASTS if it is to be undone.
 type fault struct {
 	kind      string
-	target    string // A node, a rack, "owner" for the hot range's owner, or "rack" for that owner's rack.
+	target    string // A node, a rack, "owner" for the hot range's owner, or "machine" or "rack" for that owner's.
 	at, lasts time.Duration
 }
 
-// harms has what each kind of fault does to a node, and what undoes it.
+// harms has what each kind of fault does to a node, and what undoes it. The nodes of a machine share its link and its processors.
 var harms = map[string]struct{ do, undo func(*cluster, *node) error }{
 	"kill":   {killNode, (*cluster).startNode},
-	"stall":  {signalNode(syscall.SIGSTOP), signalNode(syscall.SIGCONT)},
+	"stall":  {holdNode(1), holdNode(-1)},
+	"steal":  {stealProcessors, returnProcessors},
 	"narrow": {narrowLink, mendLink},
 	"cut":    {cutLink, mendLink},
 	// A machine that loses power closes no connection, so its link goes first.
@@ -51,13 +52,8 @@ func narrowLink(c *cluster, n *node) error {
 	return nil
 }
 
-func signalNode(signal syscall.Signal) func(*cluster, *node) error {
-	return func(_ *cluster, n *node) error {
-		if n.process.hasEnded() {
-			return nil
-		}
-		return n.process.cmd.Process.Signal(signal)
-	}
+func holdNode(change int) func(*cluster, *node) error {
+	return func(_ *cluster, n *node) error { return n.process.hold(change) }
 }
 
 var faultSyntax = regexp.MustCompile(`^(\w+):(\w+)@([\w.]+)(?:\+([\w.]+))?$`)
@@ -66,7 +62,7 @@ func parseFaults(script string) (faults []fault, err error) {
 	for _, text := range splitList(script) {
 		match := faultSyntax.FindStringSubmatch(text)
 		if match == nil || harms[match[1]].do == nil {
-			return nil, fmt.Errorf("the fault %q: want KIND:TARGET@AT or KIND:TARGET@AT+LASTS, where KIND is kill, stall, narrow, cut or lose", text)
+			return nil, fmt.Errorf("the fault %q: want KIND:TARGET@AT or KIND:TARGET@AT+LASTS, where KIND is kill, stall, steal, narrow, cut or lose", text)
 		}
 		at, atErr := time.ParseDuration(match[3])
 		lasts, lastsErr := time.ParseDuration(cmp.Or(match[4], "0s"))
@@ -132,7 +128,7 @@ func (c *cluster) inject(ctx context.Context, faults []fault, start time.Time, h
 // heal wakes every node, starts those that are dead, and waits until the cluster is healthy. The limits must have been lifted.
 func (c *cluster) heal(ctx context.Context) error {
 	for _, n := range c.nodes {
-		undo := signalNode(syscall.SIGCONT)
+		undo := holdNode(math.MinInt32)
 		if n.process.hasEnded() {
 			undo = (*cluster).startNode
 		}
@@ -146,7 +142,8 @@ func (c *cluster) heal(ctx context.Context) error {
 // resolve returns the nodes that a fault's target stands for at present.
 func (c *cluster) resolve(ctx context.Context, target string, hotKey []string) (nodes []*node, err error) {
 	name := target
-	if target == "owner" || target == "rack" {
+	var machine *network.Host
+	if target == "owner" || target == "machine" || target == "rack" {
 		var hot location
 		for hot.Owner == "" { // A range has no owner during a failover.
 			hot, err = c.locate(ctx, hotKey...)
@@ -155,12 +152,15 @@ func (c *cluster) resolve(ctx context.Context, target string, hotKey []string) (
 			}
 		}
 		name = hot.Owner
-		if i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.ID == name }); i >= 0 && target == "rack" {
+		switch i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.ID == name }); {
+		case i >= 0 && target == "rack":
 			name = c.nodes[i].Rack
+		case i >= 0 && target == "machine":
+			machine = c.nodes[i].host
 		}
 	}
 	for _, n := range c.nodes {
-		if n.ID == name || n.Rack == name {
+		if n.ID == name || n.Rack == name || n.host == machine {
 			nodes = append(nodes, n)
 		}
 	}

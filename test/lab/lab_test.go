@@ -39,6 +39,9 @@ func TestDrawnShapesAreValidVariedAndCanBeWrittenDown(t *testing.T) {
 func TestBadOptionsAreRefusedBeforeAnythingStarts(t *testing.T) {
 	for want, spoil := range map[string]func(*options){
 		"nodes=201":      func(o *options) { o.shape = "nodes=201" },
+		"per-machine=3":  func(o *options) { o.shape = "nodes=20,per-machine=3" },
+		"4 machines":     func(o *options) { o.shape = "nodes=9,per-machine=3" },
+		"per-machine=0":  func(o *options) { o.shape = "per-machine=0" },
 		"colour":         func(o *options) { o.shape = "colour=red" },
 		"cores=0.01":     func(o *options) { o.shape = "cores=0.01" },
 		"reads=NaN":      func(o *options) { o.shape = "reads=NaN" },

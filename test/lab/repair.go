@@ -13,7 +13,7 @@ import (
 
 const (
 	// fullRacks is five racks of one node, each with 3.6 GiB of documents and a link of 4 Gbit/s.
-	fullRacks = "nodes=5,link=500,packet=2us,cores=0,workload=blobs,bytes=262144,objects=24576,reads=1"
+	fullRacks = "nodes=5,per-machine=1,link=500,packet=2us,cores=0,workload=blobs,bytes=262144,objects=24576,reads=1"
 
 	fillTime         = 45 * time.Second
 	rowsBesideRepair = 1000 // A second.

@@ -29,7 +29,7 @@ const (
 	importBatchBytes = 256 << 10
 
 	// fiveNodes is a cluster on one machine, with nothing in its way.
-	fiveNodes = "nodes=5,link=0,cores=0,round-trip=0s"
+	fiveNodes = "nodes=5,per-machine=1,link=0,cores=0,round-trip=0s"
 )
 
 // clientsPerNode has the closed loops that find a cluster's capacity. Few clients may not fill a cluster, and many may harm it.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	maxNodes = 200
+	minMachines, maxNodes = 4, 200
 
 	// These estimate what a request costs. They are fixed, so that every build is offered the same load.
 	ownerSecondsPerRequest = 500e-6
@@ -32,10 +32,11 @@ var workloads = []string{"rows", "queues", "blobs"}
 
 // shape is a cluster and its load.
 type shape struct {
-	Nodes     int           `json:"nodes"`
-	Link      network.Link  `json:"link"`
-	RoundTrip time.Duration `json:"round_trip_ns"`
-	Cores     float64       `json:"cores"` // Each node's quota. Zero is none.
+	Nodes      int           `json:"nodes"`
+	PerMachine int           `json:"per_machine"` // So many nodes share a link.
+	Link       network.Link  `json:"link"`
+	RoundTrip  time.Duration `json:"round_trip_ns"`
+	Cores      float64       `json:"cores"` // Each node's quota. Zero is none.
 
 	Workload string  `json:"workload"`
 	Objects  int     `json:"objects"`
@@ -49,15 +50,16 @@ func drawShape(seed uint64) shape {
 	between := func(low, high float64) float64 { return low * math.Pow(high/low, random.Float64()) }
 	tenths := func(x float64) float64 { return math.Round(x*10) / 10 }
 	return shape{
-		Nodes:     20 + random.IntN(41),
-		Link:      network.Link{BytesPerSecond: math.Round(between(30, 120)) * 1e5, PacketCost: 100 * time.Microsecond, Queue: 250 * time.Millisecond},
-		RoundTrip: 2 * time.Millisecond,
-		Cores:     0.25,
-		Workload:  workloads[random.IntN(len(workloads))],
-		Objects:   int(between(40, 200)),
-		Bytes:     int(between(512, 16<<10)),
-		Reads:     tenths(0.9 * random.Float64()),
-		Load:      tenths(between(1, 10)),
+		Nodes:      20 + random.IntN(41),
+		PerMachine: 1,
+		Link:       network.Link{BytesPerSecond: math.Round(between(30, 120)) * 1e5, PacketCost: 100 * time.Microsecond, Queue: 250 * time.Millisecond},
+		RoundTrip:  2 * time.Millisecond,
+		Cores:      0.25,
+		Workload:   workloads[random.IntN(len(workloads))],
+		Objects:    int(between(40, 200)),
+		Bytes:      int(between(512, 16<<10)),
+		Reads:      tenths(0.9 * random.Float64()),
+		Load:       tenths(between(1, 10)),
 	}
 }
 
@@ -66,6 +68,7 @@ func (s shape) with(settings string) (shape, error) {
 	megabytes := s.Link.BytesPerSecond / 1e6
 	fields := flag.NewFlagSet("", flag.ContinueOnError)
 	fields.IntVar(&s.Nodes, "nodes", s.Nodes, "")
+	fields.IntVar(&s.PerMachine, "per-machine", s.PerMachine, "")
 	fields.Float64Var(&megabytes, "link", megabytes, "")
 	fields.DurationVar(&s.Link.PacketCost, "packet", s.Link.PacketCost, "")
 	fields.DurationVar(&s.Link.Queue, "queue", s.Link.Queue, "")
@@ -92,8 +95,10 @@ func splitList(list string) []string {
 
 func (s shape) check() error {
 	switch {
-	case s.Nodes < 4 || s.Nodes > maxNodes:
-		return fmt.Errorf("nodes=%d: want 4 to %d", s.Nodes, maxNodes)
+	case s.Nodes < minMachines || s.Nodes > maxNodes:
+		return fmt.Errorf("nodes=%d: want %d to %d", s.Nodes, minMachines, maxNodes)
+	case s.PerMachine < 1 || s.Nodes%s.PerMachine != 0 || s.machines() < minMachines:
+		return fmt.Errorf("per-machine=%d: want a number that divides nodes=%d into at least %d machines", s.PerMachine, s.Nodes, minMachines)
 	case s.Cores != 0 && !(s.Cores >= quota.MinCores):
 		return fmt.Errorf("cores=%g: want at least %g, or 0 for no quota", s.Cores, quota.MinCores)
 	case !slices.Contains(workloads, s.Workload):
@@ -110,11 +115,13 @@ func (s shape) check() error {
 
 // String gives the shape as settings for with.
 func (s shape) String() string {
-	return fmt.Sprintf("nodes=%d,link=%g,packet=%v,queue=%v,round-trip=%v,cores=%g,workload=%s,objects=%d,bytes=%d,reads=%g,load=%g",
-		s.Nodes, s.Link.BytesPerSecond/1e6, s.Link.PacketCost, s.Link.Queue, s.RoundTrip, s.Cores, s.Workload, s.Objects, s.Bytes, s.Reads, s.Load)
+	return fmt.Sprintf("nodes=%d,per-machine=%d,link=%g,packet=%v,queue=%v,round-trip=%v,cores=%g,workload=%s,objects=%d,bytes=%d,reads=%g,load=%g",
+		s.Nodes, s.PerMachine, s.Link.BytesPerSecond/1e6, s.Link.PacketCost, s.Link.Queue, s.RoundTrip, s.Cores, s.Workload, s.Objects, s.Bytes, s.Reads, s.Load)
 }
 
-func (s shape) racks() int { return min(s.Nodes, max(5, min(20, s.Nodes/2))) }
+func (s shape) machines() int { return s.Nodes / s.PerMachine }
+
+func (s shape) racks() int { return min(s.machines(), max(5, min(20, s.machines()/2))) }
 
 // ownerRate estimates the requests a second that one owner carries: the less of what its link sends,
 // which is each reply and each write's replicas, and what its quota pays for.

@@ -38,8 +38,12 @@ func (c *cluster) recordUsage(ctx context.Context) error {
 			}
 		}
 		addLink("clients", c.clientHost())
+		listed := map[*network.Host]bool{}
 		for _, n := range c.nodes {
-			addLink(n.ID, n.host)
+			if !listed[n.host] { // A machine's link has the name of its first node.
+				addLink(n.ID, n.host)
+			}
+			listed[n.host] = true
 		}
 		addProcess("lab", os.Getpid())
 		for _, p := range c.running() {
