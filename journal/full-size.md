@@ -235,7 +235,7 @@ Few owners and the beat together save two fifths, where we had hoped for two thi
 
 ## What is left
 
-- No run on 600 nodes has passed. The next should keep the layout of the sixth, and fix its start only once every machine is ready.
+- No run on 600 nodes has passed. The next should keep the layout of the sixth, and fix its start only once every machine is ready. [The test has since been mended](honest-load.md), and that entry says what it still lacks.
 - The gap of 6.8 s that held only row writes has no explanation.
 - Under a crowd of large uploads, one can still fail.
 - The first five large clusters and the small one took about 1,220 core-hours.

@@ -27,3 +27,37 @@ With the nodes stopped for 1.5 s under 500 requests/s and 300 clients, the repor
 
 Of twenty generators, the eight that have a queue of a depot make 87.5% of their requests to that depot there, and the other twelve none. So a depot's partition keys are no longer equally busy: the busiest draw 1.54 times the mean.
 Over 22 generators, one could not supply a queue's share, and a depot gets more queues: 35 for a hundred generators.
+
+## The judge
+
+It is a pure function of the machines' records, and `TestVerdicts` has a row for each way to fail or to be void.
+
+**The reference program is now a step of `test/fleet`,** and `strake bench`'s own generator drives it. We first meant to give the judge its p99 in a flag, but nothing would tie that figure to these machines. With its own generator, as it had before, a starved one would raise the limit unseen.
+It stores real blobs, so its answers are checked too. Its keys are uniform, where the old one's were skewed, so the figures of the two may differ. The judge takes the median of the sound generators, so that one slow machine excuses nothing.
+
+**A generator is sick** if, in any phase, over a quarter of its time was stolen, or the p99 of its lateness was over half the reference program's p99. In the sixth run, generators that lost about a quarter fell behind. The half is a guess: a fixed number of milliseconds would be too loose on
+quiet machines and too tight on noisy ones. Neither limit has met real machines. A sick generator's latencies and failed requests are left out, its wrong answers are not, and the others are judged, so a run can be both failed and void.
+
+**Being at the limit of requests is not a sickness.** The limit is ten seconds of them, so only the cluster can fill it, and the waits then fail the run. At full size that allows 75,000 connections a generator, which we have not tried.
+
+**Each machine traces its own front-end** throughout, and keeps the fifty slowest requests over 100 ms of each phase. It also counts its processors' time and its TCP segments.
+
+We rehearsed on loopback, with five nodes, three coordinators, three generators and a spare, at 900 requests/s for 30 s on a busy machine. The reference program's p99 was 15.4 ms, and Strake's was 10.5 and 8.4 ms in the first two phases.
+The run failed in the other two, with 606 and 524 ms. That is right for so small a cluster, where one stalled node holds a fifth of the requests.
+A second rehearsal had the nodes of 0.8.0, and we stopped one generator for 1.5 s. The judge named it, called the run void, and still failed the same two phases, with 623 and 606 ms against 8.4.
+
+**A large cluster has more room.** A rack is 5% of the ranges and of the front-ends, so it touches about a tenth of the requests, and in a phase of 45 s a stop of 4.5 s would delay 1% of them. But the stalled owner of a hot range, and writes whose replicas were in the rack, add to that.
+
+## The lab
+
+`per-machine=3` puts three nodes behind one link, and the fault `steal` pauses all the nodes of a machine for twelve times the processor time that they use, in bursts of 50 to 250 ms. A hypervisor steals only from a machine with work, so one that has been emptied looks sound again, as in the large run.
+A CPU quota would not do, since it makes a node evenly slow, and only once it is busy. A stall and a theft count their holds on a process, so that neither undoes the other.
+
+## What remains
+
+- The lab's pauses do not appear in `/proc/stat`, so a node that reports its steal will see only its own lateness there.
+- The lab has no `depots` after a crowd of uploads, which is what left 2,614 ranges, and no resignation at each step of a change.
+- No cause of the sixth run has been reproduced with these tools yet, and the gap of 6.8 s in row writes is unexplained.
+- The records count no calls between nodes and no hedges, and take no profiles.
+- The operator chooses the spare generators by hand, from what the step `reference` prints. A generator can still fall sick later.
+- The judge's limit on the gap is 5 s, and it only shows the changes to the range map and the cost. The aims are 2 s, 300 changes and 500 µs.

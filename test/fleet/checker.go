@@ -62,7 +62,7 @@ func (m *machine) aimAtHotDepot(o *chaos.Options) (err error) {
 	for _, n := range cluster.With(admin.Frontend) {
 		o.Frontends = append(o.Frontends, load.Frontend{Name: n.ID, ConnectionString: cluster.ConnectionStringVia(n)})
 	}
-	for shard := range m.hosts.Generators {
+	for shard := range m.generators {
 		d := bench.SurgingDepot(m.depotsLoad(shard))
 		o.Among = load.Neighbours{
 			Table: d.Table, Container: d.Container, PartitionKeys: d.PartitionKeys, Queues: append(o.Among.Queues, d.Queues...),

@@ -7,53 +7,57 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"strake/internal/admin"
 	"strake/internal/tools/bench"
 	"strake/internal/tools/chaos"
+	"strake/internal/traffic"
 	"strake/test/rangelog"
-)
-
-const (
-	maxGap       = 5 * time.Second
-	minCompleted = 0.97 // Of the rate.
 )
 
 // outcome is the records of all machines, as one.
 type outcome struct {
 	timetable
-	record
+	errors       []string
+	referenceP99 float64 // In milliseconds, or zero if it is not known.
+
+	generators int
+	sick       []string      // One line for each such generator.
+	all, sound *bench.Report // The second leaves out the sick generators, and is nil if all were.
+
+	usage         [][]usage // Of each machine that has nodes.
+	traces        map[string][]traffic.Record
+	stalled, lost []string
+	events        []rangelog.Event
+
+	checks, hotChecks *chaos.Report
+	repair            *repair
 }
 
 func judge(_ context.Context, s *settings) error {
-	records, err := s.gather()
+	records, references, err := s.gather()
 	if err != nil {
 		return err
 	}
-	o, err := combine(s.timetable, records)
+	o, err := combine(s.timetable, records, references)
 	if err != nil {
 		return err
 	}
 	o.print(os.Stdout)
-	if err := o.draw(filepath.Join(s.outDir, fmt.Sprintf("run-%d.svg", s.seed))); err != nil {
+	if err := errors.Join(o.verdict().err(), o.draw(filepath.Join(s.outDir, fmt.Sprintf("run-%d.svg", s.seed)))); err != nil {
 		return err
-	}
-	if failures := o.failures(); len(failures) > 0 {
-		return errors.New("the run FAILED:\n  " + strings.Join(failures, "\n  "))
 	}
 	fmt.Println("The run passed.")
 	return nil
 }
 
-// gather reads every machine's record.
-func (s *settings) gather() (records []record, err error) {
+// gather reads every machine's record, and each generator's report on the reference program, which is nil if it left none.
+func (s *settings) gather() (records []record, references []*bench.Report, err error) {
 	var clients clientHosts
 	cluster, err := admin.Load(s.dir)
 	if err := errors.Join(err, readJSON(filepath.Join(s.dir, clientsFile), &clients)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	paths := map[string]string{}
 	err = filepath.WalkDir(s.outDir, func(path string, _ fs.DirEntry, err error) error {
@@ -69,64 +73,58 @@ func (s *settings) gather() (records []record, err error) {
 		}
 		records = append(records, r)
 	}
-	return records, err
+	references = make([]*bench.Report, len(clients.Generators))
+	for i, host := range clients.Generators {
+		if path, found := paths[host+s.referenceSuffix()]; found {
+			err = errors.Join(err, readJSON(path, &references[i]))
+		}
+	}
+	return records, references, err
 }
 
-func combine(t timetable, records []record) (o outcome, err error) {
-	o.timetable, o.Usage = t, make([]bench.Usage, t.duration/time.Second+1)
-	var loads []*bench.Report
+func combine(t timetable, records []record, references []*bench.Report) (o outcome, err error) {
+	o = outcome{timetable: t, referenceP99: referenceP99(references), traces: map[string][]traffic.Record{}}
 	for _, r := range records {
 		for _, text := range r.Errors {
-			o.Errors = append(o.Errors, r.Host+": "+text)
-		}
-		if r.Load != nil {
-			loads = append(loads, r.Load)
+			o.errors = append(o.errors, r.Host+": "+text)
 		}
 		if r.Checks != nil {
-			o.Checks, o.HotChecks, o.Repair = r.Checks, r.HotChecks, r.Repair
+			o.checks, o.hotChecks, o.repair = r.Checks, r.HotChecks, r.Repair
 		}
-		for i := range min(len(o.Usage), len(r.Usage)) {
-			o.Usage[i].CPU += r.Usage[i].CPU
-			o.Usage[i].ResidentBytes += r.Usage[i].ResidentBytes
+		if len(r.Usage) > int(t.duration/time.Second) {
+			o.usage = append(o.usage, r.Usage)
 		}
-		o.Stalled, o.Lost, o.Events = append(o.Stalled, r.Stalled...), append(o.Lost, r.Lost...), append(o.Events, r.Events...)
+		for phase, traces := range r.Traces {
+			o.traces[phase] = append(o.traces[phase], traces...)
+		}
+		o.stalled, o.lost, o.events = append(o.stalled, r.Stalled...), append(o.lost, r.Lost...), append(o.events, r.Events...)
 	}
-	if len(loads) == 0 {
-		return o, fmt.Errorf("no generator left a report: %q", o.Errors)
-	}
-	o.Load, err = bench.Merge(loads)
-	return o, err
+	return o, o.mergeLoads(records)
 }
 
-func (o outcome) stage() *bench.Stage { return o.Load.Stages[0] }
-
-// failures lists the ways in which the run fell short.
-func (o outcome) failures() []string {
-	failures, stage := slices.Clone(o.Errors), o.stage()
-	require := func(ok bool, format string, args ...any) {
-		if !ok {
-			failures = append(failures, fmt.Sprintf(format, args...))
+func (o *outcome) mergeLoads(records []record) (err error) {
+	var all, sound []*bench.Report
+	for _, r := range records {
+		if r.Load == nil || len(r.Load.Stages) == 0 {
+			continue
+		}
+		if r.Phases != fmt.Sprint(o.phases()) {
+			return fmt.Errorf("%s played %s; give the judge the same flags", r.Host, r.Phases)
+		}
+		all = append(all, r.Load)
+		if sickness := o.sickness(r.Load.Stages[0], o.referenceP99); sickness != "" {
+			o.sick = append(o.sick, fmt.Sprintf("the generator %s was sick: %s", r.Host, sickness))
+		} else {
+			sound = append(sound, r.Load)
 		}
 	}
-	require(stage.Wrong+stage.Failed == 0, "%d answers were wrong, and %d requests failed: %q", stage.Wrong, stage.Failed, stage.Examples)
-	require(stage.Summary.Rate >= minCompleted*float64(stage.Offered), "only %.0f requests a second were completed, of %d", stage.Summary.Rate, stage.Offered)
-	require(stage.Summary.Gap <= float64(maxGap.Milliseconds()), "a generator's small request waited for %.0f ms", stage.Summary.Gap)
-	for _, report := range []*chaos.Report{o.Checks, o.HotChecks} {
-		require(report != nil && report.Passed, "a checker did not pass")
-		if report != nil && len(report.Gaps) > 0 {
-			require(report.Gaps[0].Seconds <= maxGap.Seconds(), "a checker saw a gap of %.1f s", report.Gaps[0].Seconds)
-		}
+	if o.generators = len(all); o.generators == 0 {
+		return fmt.Errorf("no generator left a report: %q", o.errors)
 	}
-	needless := o.needlessFailovers()
-	require(len(needless) == 0, "%d ranges failed over with no fault, such as %v", len(needless), needless[:min(3, len(needless))])
-	require(o.stallAt == 0 || len(o.Stalled) > 0, "no owner was stalled")
-	require(o.loseAt == 0 || len(o.Lost) > 0, "no node was lost")
-	return failures
+	if o.all, err = bench.Merge(all); err == nil && len(sound) > 0 {
+		o.sound, err = bench.Merge(sound)
+	}
+	return err
 }
 
-func (o outcome) needlessFailovers() []rangelog.Event {
-	return slices.DeleteFunc(slices.Clone(o.Events), func(e rangelog.Event) bool {
-		at := e.At.Sub(o.stage().Started)
-		return e.Kind != "failover" || slices.Contains(o.Stalled, e.Server) && at >= o.stallAt || slices.Contains(o.Lost, e.Server) && at >= o.loseAt
-	})
-}
+func (o outcome) began() time.Time { return o.all.Stages[0].Started }

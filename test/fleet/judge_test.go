@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -18,43 +20,140 @@ func failover(server string, second time.Duration) rangelog.Event {
 	return rangelog.Event{At: began.Add(second * time.Second), Kind: "failover", Server: server}
 }
 
+// These buckets of a histogram end at the given times.
+const ms8, ms16, overMs16, ms32, overMs32, under5s, over5s = 287, 319, 320, 351, 352, 581, 582
+
+// given is what the judge reads.
+type given struct {
+	records    []record
+	references []*bench.Report
+}
+
+func (r *given) checker() *record                  { return &r.records[0] }
+func (r *given) load(generator int) *bench.Stage   { return r.records[1+generator].Load.Stages[0] }
+func (r *given) yardstick(number int) *bench.Stage { return r.references[number].Stages[0] }
+
+var threeFaults = timetable{duration: 40 * time.Second, surgeAt: 5 * time.Second, stallAt: 10 * time.Second, loseAt: 20 * time.Second}
+
+// measured is the report of one of three generators, all of whose requests waited alike.
+func measured(waits, late int) *bench.Report {
+	stage := &bench.Stage{Offered: 3000, Started: began, Duration: threeFaults.duration, Completed: 970 * 40, Seconds: make([]bench.Second, 40)}
+	for i := range stage.Seconds {
+		stage.Seconds[i].Rest[0], stage.Seconds[i].Vitals = bench.Histogram{waits: 1000}, bench.Vitals{Late: bench.Histogram{late: 1000}}
+	}
+	return must.Get(bench.Merge([]*bench.Report{{Stages: []*bench.Stage{stage}}}))
+}
+
 // barelyPassing is at every limit.
-func barelyPassing() outcome {
-	stage := &bench.Stage{Offered: 1000, Started: began, Summary: bench.Summary{Rate: 970, Gap: 5000}}
-	return outcome{
-		timetable{stallAt: 10 * time.Second, loseAt: 20 * time.Second},
-		record{
-			Load: &bench.Report{Stages: []*bench.Stage{stage}}, Stalled: []string{"r1n1"}, Lost: []string{"r2n1"},
-			Events: []rangelog.Event{failover("r1n1", 10), failover("r2n1", 20), {At: began, Kind: "move", Server: "r3n1"}},
-			Checks: &chaos.Report{Passed: true}, HotChecks: &chaos.Report{Passed: true, Gaps: []chaos.Gap{{Seconds: 5}}},
-		},
+func barelyPassing() *given {
+	r := &given{records: []record{{
+		Host: "c", Stalled: []string{"r1n1"}, Lost: []string{"r2n1"},
+		Events: []rangelog.Event{failover("r1n1", 10), failover("r2n1", 20), {At: began, Kind: "move", Server: "r3n1"}},
+		Checks: &chaos.Report{Passed: true}, HotChecks: &chaos.Report{Passed: true, Gaps: []chaos.Gap{{Seconds: 5}}},
+	}}}
+	for _, host := range []string{"g0", "g1", "g2"} {
+		r.records, r.references = append(r.records, record{Host: host, Phases: fmt.Sprint(threeFaults.phases()), Load: measured(ms32, ms8)}), append(r.references, measured(ms16, 0))
+	}
+	r.load(0).Seconds[30].Rest[0][under5s] = 1
+	steal(r.load(0), 0, 4, 0.3125) // A quarter of the first phase.
+	return r
+}
+
+func steal(load *bench.Stage, from, to int, share float64) {
+	for i := from; i < to; i++ {
+		load.Seconds[i].Vitals.Stolen = share
 	}
 }
 
-func TestEachShortfallFailsARun(t *testing.T) {
-	if failures := barelyPassing().failures(); len(failures) > 0 {
-		t.Fatalf("a run that is within every limit failed: %q", failures)
+func TestVerdicts(t *testing.T) {
+	slowSecond := func(load *bench.Stage, second, bucket int) {
+		load.Seconds[second].Rest[0] = bench.Histogram{bucket: 1000}
 	}
-	for want, spoil := range map[string]func(*outcome){
-		"1 answers were wrong": func(o *outcome) { o.stage().Wrong++ },
-		"1 requests failed":    func(o *outcome) { o.stage().Failed++ },
-		"only 969":             func(o *outcome) { o.stage().Summary.Rate-- },
-		"waited for 5001 ms":   func(o *outcome) { o.stage().Summary.Gap++ },
-		"a gap of 6.0 s":       func(o *outcome) { o.HotChecks.Gaps[0].Seconds++ },
-		"did not pass":         func(o *outcome) { o.Checks.Passed = false },
-		"a checker did not":    func(o *outcome) { o.HotChecks = nil },
-		"failover r3n1":        func(o *outcome) { o.Events = append(o.Events, failover("r3n1", 25)) },
-		"failover r2n1":        func(o *outcome) { o.Events = append(o.Events, failover("r2n1", 19)) },
-		"failover r1n1":        func(o *outcome) { o.Events = append(o.Events, failover("r1n1", -1)) },
-		"no owner was stalled": func(o *outcome) { o.Stalled, o.Events = nil, nil },
-		"no node was lost":     func(o *outcome) { o.Lost, o.Events = nil, nil },
-		"left no record":       func(o *outcome) { o.Errors = []string{"a: it left no record"} },
+	for name, tc := range map[string]struct {
+		spoil          func(*given)
+		failure, doubt string
+	}{
+		"within every limit":  {func(*given) {}, "", ""},
+		"a wrong answer":      {func(r *given) { r.load(1).Wrong++ }, "1 answers were wrong", ""},
+		"a failed request":    {func(r *given) { r.load(1).Failed++ }, "1 requests failed", ""},
+		"too few":             {func(r *given) { r.load(1).Completed -= 40 }, "only 2909", ""},
+		"a generator's gap":   {func(r *given) { r.load(1).Seconds[3].Rest[0][over5s] = 1 }, "waited for 5112 ms", ""},
+		"a checker's gap":     {func(r *given) { r.checker().HotChecks.Gaps[0].Seconds++ }, "a gap of 6.0 s", ""},
+		"a failed check":      {func(r *given) { r.checker().Checks.Passed = false }, "did not pass", ""},
+		"no check":            {func(r *given) { r.checker().HotChecks = nil }, "a checker did not", ""},
+		"a needless failover": {func(r *given) { r.checker().Events[0] = failover("r3n1", 25) }, "failover r3n1", ""},
+		"before the loss":     {func(r *given) { r.checker().Events[0] = failover("r2n1", 19) }, "failover r2n1", ""},
+		"in the warm-up":      {func(r *given) { r.checker().Events[0] = failover("r1n1", -1) }, "failover r1n1", ""},
+		"no stall":            {func(r *given) { r.checker().Stalled, r.checker().Events = nil, nil }, "no owner was stalled", ""},
+		"no loss":             {func(r *given) { r.checker().Lost, r.checker().Events = nil, nil }, "no node was lost", ""},
+		"a silent machine": {func(r *given) {
+			r.records = append(r.records, record{Host: "a", Errors: []string{"it left no record"}})
+		}, "a: it left no record", ""},
+		"a silent generator": {func(r *given) { r.records = r.records[:3] }, "only 1940", ""},
+
+		"slow in one short phase": {func(r *given) { slowSecond(r.load(1), 9, overMs32) }, `"hot depot" p99 was 33.8 ms`, ""},
+		"slow in the last second": {func(r *given) { slowSecond(r.load(1), 39, overMs32) }, `"lost rack" p99`, ""},
+		"held by the cluster": {func(r *given) {
+			r.load(1).Seconds[12].Vitals.Held = 1000
+			slowSecond(r.load(1), 12, overMs32)
+		}, `"stalled owner" p99`, ""},
+
+		"stolen processors": {func(r *given) { steal(r.load(0), 4, 5, 0.01) }, "", `g0 was sick: in the phase "calm"`},
+		"late for a second": {func(r *given) { r.load(2).Seconds[25].Vitals.Late = bench.Histogram{ms8 + 1: 1000} }, "", `g2 was sick: in the phase "lost rack"`},
+		"a sick generator's delays": {func(r *given) {
+			steal(r.load(0), 0, 40, 0.57)
+			slowSecond(r.load(0), 3, over5s)
+			r.load(0).Failed, r.load(0).Completed = 100, 0
+		}, "", "g0 was sick"},
+		"the others are judged": {func(r *given) { steal(r.load(0), 0, 40, 0.57); slowSecond(r.load(1), 3, overMs32) }, `"calm" p99`, "g0 was sick"},
+		"sick, and wrong":       {func(r *given) { steal(r.load(0), 0, 40, 0.57); r.load(0).Wrong++ }, "1 answers were wrong", "g0 was sick"},
+		"the only one is sick":  {func(r *given) { r.records = r.records[:2]; steal(r.load(0), 0, 40, 0.57) }, "", "g0 was sick"},
+
+		"no reference":      {func(r *given) { clear(r.references) }, "", "reference program was not measured"},
+		"half a reference":  {func(r *given) { r.references = []*bench.Report{r.references[0], nil} }, "", "reference program was not measured"},
+		"a sick reference":  {func(r *given) { r.references[0] = measured(ms32, overMs16); steal(r.yardstick(1), 0, 40, 0.3) }, "", "reference program was not measured"},
+		"a wrong reference": {func(r *given) { r.yardstick(0).Wrong, r.yardstick(1).Failed = 1, 1 }, "", "reference program was not measured"},
+		"one slow reference excuses nothing": {func(r *given) {
+			r.references[1] = measured(over5s, 0)
+			slowSecond(r.load(1), 3, overMs32)
+		}, "reference program's 16.4", ""},
 	} {
-		o := barelyPassing()
-		spoil(&o)
-		if failures := o.failures(); len(failures) != 1 || !strings.Contains(failures[0], want) {
-			t.Errorf("got the failures %q, want one with %q", failures, want)
+		r := barelyPassing()
+		tc.spoil(r)
+		o := must.Get(combine(threeFaults, r.records, r.references))
+		o.print(io.Discard)
+		is := func(got []string, want string) bool {
+			return want == "" && len(got) == 0 || want != "" && len(got) == 1 && strings.Contains(got[0], want)
 		}
+		if v := o.verdict(); !is(v.failures, tc.failure) || !is(v.doubts, tc.doubt) || (v.err() == nil) != (tc.failure+tc.doubt == "") {
+			t.Errorf("%s: got %v, want the failure %q and the doubt %q", name, v.err(), tc.failure, tc.doubt)
+		}
+	}
+}
+
+func TestTheJudgeRefusesAnotherTimetable(t *testing.T) {
+	r, calmer := barelyPassing(), threeFaults
+	calmer.surgeAt = 0
+	if _, err := combine(calmer, r.records, r.references); err == nil {
+		t.Error("two phases would have been judged as one")
+	}
+}
+
+func TestSparesMustBeGenerators(t *testing.T) {
+	clients := clientHosts{Generators: []string{"a", "b", "c"}}
+	if got := must.Get(clients.without([]string{"b"})); !slices.Equal(got, []string{"a", "c"}) {
+		t.Errorf("got %v", got)
+	}
+	for _, spares := range [][]string{{"x"}, {"a", "a"}, {"a", "b", "c"}} {
+		if _, err := clients.without(spares); err == nil {
+			t.Errorf("%v was accepted", spares)
+		}
+	}
+}
+
+func TestSegmentsAreFoundByName(t *testing.T) {
+	if got := segmentsSent("Ip: A OutSegs\nIp: 1 2\nTcp: InSegs OutSegs RetransSegs\nTcp: 5 77 3\nUdp: A B\nUdp: 8 9\n"); got != 77 {
+		t.Errorf("got %d", got)
 	}
 }
 

@@ -13,15 +13,25 @@ import (
 	"strake/internal/tools/bench"
 )
 
-const maxLateStart = time.Second
+const (
+	maxLateStart = time.Second
+
+	// A generator may have this many seconds of its requests in flight, so that a stuck range delays no other.
+	secondsInFlight = 10
+)
+
+// load is when one of several generators sends its requests.
+func (m *machine) load(shard, shards int) bench.Options {
+	return bench.Options{
+		Seed: m.seed, Shard: shard, Shards: shards, Rates: []int{m.rate}, Clients: secondsInFlight * m.rate / shards, AttemptTimeout: m.attemptTimeout,
+		Progress: os.Stderr, StartAt: m.timetable.start(), Ramp: m.ramp, Warmup: m.warmup, Duration: m.duration,
+	}
+}
 
 // depotsLoad is one generator's share of the main job.
 func (m *machine) depotsLoad(shard int) bench.Options {
-	o := bench.Options{
-		Workload: "depots", Seed: m.seed, Shape: bench.Shape{Depots: m.depots}, Shard: shard, Shards: len(m.hosts.Generators),
-		Rates: []int{m.rate}, Clients: m.clients, AttemptTimeout: m.attemptTimeout, Progress: os.Stderr,
-		StartAt: m.timetable.start(), Ramp: m.ramp, Warmup: m.warmup, Duration: m.duration,
-	}
+	o := m.load(shard, len(m.generators))
+	o.Workload, o.Shape = "depots", bench.Shape{Depots: m.depots}
 	if m.surgeAt > 0 {
 		o.Surge = bench.Surge{Target: "depot", At: m.surgeAt}
 	}
@@ -71,21 +81,26 @@ func (m *machine) runOnce(ctx context.Context, act func(context.Context, bench.O
 
 // generate offers this machine's share of the load, if it is a generator.
 func (m *machine) generate(ctx context.Context, r *record) (err error) {
-	o := m.depotsLoad(slices.Index(m.hosts.Generators, m.host))
+	o := m.depotsLoad(slices.Index(m.generators, m.host))
 	if o.Shard < 0 {
 		return nil
 	}
 	if err := o.AimAt(m.client); err != nil {
 		return err
 	}
+	r.Load, err = m.offer(ctx, o)
+	return err
+}
+
+func (m *machine) offer(ctx context.Context, o bench.Options) (*bench.Report, error) {
 	o.TuneProcess(0)
 	o.ServerUsage = nil // Each machine records its own.
-	r.Load, err = bench.Run(ctx, o)
+	report, err := bench.Run(ctx, o)
 	if err != nil {
-		return err
+		return report, err
 	}
-	if late := r.Load.Stages[0].Started.Sub(m.time(0)); late > maxLateStart {
-		return fmt.Errorf("the load began %v late; allow more time before -at", late)
+	if late := report.Stages[0].Started.Sub(m.time(0)); late > maxLateStart {
+		return report, fmt.Errorf("the load began %v late; allow more time before -at", late)
 	}
-	return nil
+	return report, nil
 }

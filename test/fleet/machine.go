@@ -27,6 +27,8 @@ type machine struct {
 	client *admin.Client
 	hosts  clientHosts
 	nodes  []admin.Node // Those that run here.
+
+	generators []string // Those that are not spare.
 }
 
 func onMachine(act func(*machine, context.Context) error) func(context.Context, *settings) error {
@@ -42,6 +44,9 @@ func onMachine(act func(*machine, context.Context) error) func(context.Context, 
 		}
 		if !slices.Contains(allHosts(client.Cluster, m.hosts), s.host) {
 			return fmt.Errorf("the file of hosts does not name %q; set -host", s.host)
+		}
+		if m.generators, err = m.hosts.without(s.spares); err != nil {
+			return err
 		}
 		return act(m, ctx)
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -23,7 +24,8 @@ type settings struct {
 
 	seed                 uint64
 	rate, depots, ranges int
-	clients              int
+	spares               []string
+	referencePort        int
 	fillMiB              int
 	attemptTimeout       time.Duration
 	timetable
@@ -36,6 +38,7 @@ type step struct {
 
 var steps = []step{
 	{"init", "on one machine: write -dir from -hosts, to be copied to every machine", initialize},
+	{"reference", "offer the same rate from -at to a program with only the same hops and syncs, and write its latency to -out", onMachine((*machine).runReference)},
 	{"start", "start the nodes, found the cluster, and wait until all are up", onMachine((*machine).start)},
 	{"split-blobs", "create a container, and spread its ranges over the servers", onMachine((*machine).splitBlobs)},
 	{"fill", "write blobs there until the storage nodes hold -fill MiB each, on average", onMachine((*machine).fill)},
@@ -58,7 +61,11 @@ func (s *settings) declare(f *flag.FlagSet) {
 	f.IntVar(&s.rate, "rate", 150_000, "requests a second, from all generators together")
 	f.IntVar(&s.depots, "depots", 12_000, "how many depots")
 	f.IntVar(&s.ranges, "ranges", 0, "how many ranges the depots begin with (default one for each partition server)")
-	f.IntVar(&s.clients, "clients", 0, "the most requests that one generator has in flight (default as strake bench)")
+	f.Func("spares", "the generators that offer no load to the cluster, with commas between them; choose those that did worst in the step reference", func(list string) error {
+		s.spares = strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
+		return nil
+	})
+	f.IntVar(&s.referencePort, "reference-port", 25000, "the first of the reference program's two ports")
 	f.IntVar(&s.fillMiB, "fill", 2560, "the MiB of blobs for each storage node")
 	f.DurationVar(&s.attemptTimeout, "attempt-timeout", 2*time.Second, "when a generator tries another front-end")
 	s.timetable.declare(f)

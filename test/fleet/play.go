@@ -9,21 +9,23 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"strake/internal/admin"
 	"strake/internal/tools/bench"
 	"strake/internal/tools/chaos"
+	"strake/internal/traffic"
 	"strake/test/rangelog"
 )
 
 // record is what one machine did and saw in a run.
 type record struct {
 	Host   string
+	Phases string // As they were played.
 	Errors []string
 
 	Load          *bench.Report
-	Usage         []bench.Usage // Of the nodes here, at each second of the timed part.
+	Usage         []usage                     // At each second of the timed part, if the machine has nodes.
+	Traces        map[string][]traffic.Record // By the name of the phase.
 	Stalled, Lost []string
 	Events        []rangelog.Event
 
@@ -38,8 +40,8 @@ func (m *machine) play(ctx context.Context) error {
 	if err := m.timetable.check(); err != nil {
 		return err
 	}
-	r := &record{Host: m.host}
-	parts := []func(context.Context, *record) error{m.generate, m.check, m.watchRepair, m.stall, m.lose, m.sampleUsage}
+	r := &record{Host: m.host, Phases: fmt.Sprint(m.phases())}
+	parts := []func(context.Context, *record) error{m.generate, m.check, m.watchRepair, m.stall, m.lose, m.sampleUsage, m.trace}
 	errs := make([]error, len(parts))
 	var playing sync.WaitGroup
 	for i, part := range parts {
@@ -54,21 +56,6 @@ func (m *machine) play(ctx context.Context) error {
 		}
 	}
 	return errors.Join(append(errs, writeJSON(filepath.Join(m.outDir, m.host+m.recordSuffix()), r))...)
-}
-
-func (m *machine) sampleUsage(ctx context.Context, r *record) error {
-	var pidFiles []string
-	for _, n := range m.nodes {
-		pidFiles = append(pidFiles, m.pidFile(n))
-	}
-	usage := bench.LocalUsage(pidFiles)
-	for at := time.Duration(0); at <= m.duration; at += time.Second {
-		if err := m.sleepUntil(ctx, at); err != nil {
-			return err
-		}
-		r.Usage = append(r.Usage, usage())
-	}
-	return nil
 }
 
 // readEvents takes the changes to the range map since the load began, the warm-up included.

@@ -5,45 +5,96 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
+	"strake/internal/tools/bench"
 	"strake/internal/tools/chaos"
+	"strake/internal/traffic"
 )
 
-// phase lasts from one fault to the next.
-type phase struct {
-	name string
-	from time.Duration
-}
+const shownSlowest = 5 // In each phase.
 
-func (o outcome) phases() []phase {
-	faults := slices.DeleteFunc([]phase{{"hot depot", o.surgeAt}, {"stalled owner", o.stallAt}, {"lost rack", o.loseAt}}, func(p phase) bool { return p.from == 0 })
-	slices.SortFunc(faults, func(a, b phase) int { return cmp.Compare(a.from, b.from) })
-	return slices.Concat([]phase{{"calm", 0}}, faults, []phase{{"end", o.duration}})
-}
+// shown is the load of the sound generators, if there were any.
+func (o outcome) shown() *bench.Report { return cmp.Or(o.sound, o.all) }
 
 func (o outcome) print(w io.Writer) {
-	o.Load.WriteText(w)
-	table, phases := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), o.phases()
-	fmt.Fprintln(table, "\nFROM\tPHASE\tP50 MS\tP99\tP99.9\tWORST SECOND\tHOT P99\tREST P99\tGAP\tCPU US\tRESIDENT GIB\tRANGE MAP")
-	for i, p := range phases[:len(phases)-1] {
-		from, to := int(p.from/time.Second), int(phases[i+1].from/time.Second)
-		s := o.stage().Between(from, to)
-		cpu := (o.Usage[to].CPU - o.Usage[from].CPU).Microseconds() / max(1, s.All.Requests)
-		fmt.Fprintf(table, "%v\t%s\t%.1f\t%.1f\t%.0f\t%.0f\t%.1f\t%.1f\t%.0f\t%d\t%d\t%s\n", p.from, p.name,
-			s.All.P50, s.All.P99, s.All.P999, s.WorstSecond, s.Hot.P99, s.Rest.P99, s.Gap, cpu, o.Usage[to].ResidentBytes>>30, o.tallyEvents(p.from, phases[i+1].from))
+	fmt.Fprintf(w, "The reference program's p99 was %.1f ms. Of %d generators, %d were sick.\n", o.referenceP99, o.generators, len(o.sick))
+	if o.sound != nil && len(o.sick) > 0 {
+		fmt.Fprintln(w, "The latencies leave those out.")
+	}
+	o.shown().WriteText(w)
+	o.printLatencies(w)
+	o.printCosts(w)
+	for _, p := range o.phases() {
+		o.printSlowest(w, p)
+	}
+	fmt.Fprintf(w, "\nIn the warm-up: %s. Stalled: %v.\n", o.tallyEvents(phase{from: -o.ramp - o.warmup}), o.stalled)
+	if o.repair != nil {
+		fmt.Fprintln(w, o.repair)
+	}
+	printChecks(w, "on keys of its own and on every range", o.checks)
+	printChecks(w, "among the hot depot's keys", o.hotChecks)
+}
+
+func (o outcome) printLatencies(w io.Writer) {
+	table, stage := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), o.shown().Stages[0]
+	fmt.Fprintln(table, "\nFROM\tPHASE\tP50 MS\tP99\tP99.9\tWORST SECOND\tHOT P99\tREST P99\tGAP\tBEGUN LATE\tIN FLIGHT\tHELD\tRANGE MAP")
+	for _, p := range o.phases() {
+		s, v := stage.Between(p.seconds()), stage.Vitals(p.seconds())
+		fmt.Fprintf(table, "%v\t%s\t%.1f\t%.1f\t%.0f\t%.0f\t%.1f\t%.1f\t%.0f\t%.1f\t%d\t%d\t%s\n", p.from, p.name,
+			s.All.P50, s.All.P99, s.All.P999, s.WorstSecond, s.Hot.P99, s.Rest.P99, s.Gap, v.LateMs(), v.InFlight, v.Held, o.tallyEvents(p))
 	}
 	table.Flush()
-	fmt.Fprintf(w, "\nIn the warm-up: %s. Stalled: %v.\n", o.tallyEvents(-o.ramp-o.warmup, 0), o.Stalled)
-	if o.Repair != nil {
-		fmt.Fprintln(w, o.Repair)
+}
+
+// printCosts divides by the requests of all generators, since the cluster served the sick ones too.
+func (o outcome) printCosts(w io.Writer) {
+	const tick = 10 * time.Millisecond
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\nPHASE\tNODES' US A REQUEST\tMACHINES' US\tPACKETS\tRESIDENT GIB\tMACHINES OVER %.0f%% STOLEN\n", 100*maxStolen)
+	for _, p := range o.phases() {
+		var nodes, machines time.Duration
+		var packets, resident, stolen int64
+		from, to := p.seconds()
+		for _, u := range o.usage {
+			ticks := u[to].Ticks.Since(u[from].Ticks)
+			nodes, machines = nodes+u[to].CPU-u[from].CPU, machines+time.Duration(ticks.Busy)*tick
+			packets, resident = packets+u[to].Packets-u[from].Packets, resident+u[to].ResidentBytes
+			if ticks.StolenShare() > maxStolen {
+				stolen++
+			}
+		}
+		requests := max(1, o.all.Stages[0].Between(from, to).All.Requests)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.1f\t%d\t%d\n", p.name, nodes.Microseconds()/requests, machines.Microseconds()/requests, float64(packets)/float64(requests), resident>>30, stolen)
 	}
-	printChecks(w, "on keys of its own and on every range", o.Checks)
-	printChecks(w, "among the hot depot's keys", o.HotChecks)
+	table.Flush()
+}
+
+func (o outcome) printSlowest(w io.Writer, p phase) {
+	from, to := p.seconds()
+	fmt.Fprintf(w, "\nThe phase %q:\n", p.name)
+	o.shown().Stages[0].WriteSlowest(w, from, to, shownSlowest)
+	fmt.Fprintf(w, "The front-ends kept %d traces of over %v.\n", len(o.traces[p.name]), traceOver)
+	for _, r := range traffic.Slowest(o.traces[p.name], shownSlowest) {
+		fmt.Fprintf(w, "  at %.2f s, %.0f ms, %s %q, %d, from %s to %s, range %d: %s\n", r.Time.Time().Sub(o.began()).Seconds(), r.Millis,
+			r.Operation, r.Path, r.Status, r.Frontend, cmp.Or(r.Owner, "no owner"), r.Range, longStages(r))
+	}
+}
+
+// longStages names those that took at least a tenth of the time.
+func longStages(r traffic.Record) string {
+	var named []string
+	for _, stage := range slices.Sorted(maps.Keys(r.StageMillis)) {
+		if ms := r.StageMillis[stage]; ms >= r.Millis/10 {
+			named = append(named, fmt.Sprintf("%s %.0f", stage, ms))
+		}
+	}
+	return strings.Join(named, ", ")
 }
 
 func printChecks(w io.Writer, where string, report *chaos.Report) {
@@ -53,10 +104,10 @@ func printChecks(w io.Writer, where string, report *chaos.Report) {
 	}
 }
 
-func (o outcome) tallyEvents(from, to time.Duration) string {
+func (o outcome) tallyEvents(p phase) string {
 	counts := map[string]int{}
-	for _, e := range o.Events {
-		if at := e.At.Sub(o.stage().Started); from <= at && at < to {
+	for _, e := range o.events {
+		if p.has(e.At.Sub(o.began())) {
 			counts[e.Kind]++
 		}
 	}
@@ -69,5 +120,5 @@ func (o outcome) draw(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(o.Load.WriteSVG(file), file.Close())
+	return errors.Join(o.shown().WriteSVG(file), file.Close())
 }

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
+	"fmt"
+	"slices"
 	"time"
 
 	"strake/internal/wait"
@@ -17,6 +20,7 @@ type timetable struct {
 	stallAt, stallFor      time.Duration
 	loseAt                 time.Duration
 	rack                   string
+	referenceFor           time.Duration
 }
 
 func (t *timetable) declare(f *flag.FlagSet) {
@@ -29,6 +33,7 @@ func (t *timetable) declare(f *flag.FlagSet) {
 	f.DurationVar(&t.stallFor, "stall-for", 30*time.Second, "how long that owner is stopped")
 	f.DurationVar(&t.loseAt, "lose-at", 85*time.Second, "when the nodes of -rack fall silent and lose their disks; 0 for never")
 	f.StringVar(&t.rack, "rack", "r2", "the rack to lose")
+	f.DurationVar(&t.referenceFor, "reference-for", 30*time.Second, "how long the reference program is timed")
 }
 
 func (t timetable) check() error {
@@ -39,6 +44,29 @@ func (t timetable) check() error {
 		return errors.New("every fault must come within -duration")
 	}
 	return nil
+}
+
+// phase lasts from one fault to the next.
+type phase struct {
+	name     string
+	from, to time.Duration
+}
+
+func (p phase) String() string { return fmt.Sprintf("%s until %v", p.name, p.to) }
+
+func (p phase) has(at time.Duration) bool { return p.from <= at && at < p.to }
+
+func (p phase) seconds() (from, to int) { return int(p.from / time.Second), int(p.to / time.Second) }
+
+func (t timetable) phases() []phase {
+	faults := []phase{{name: "hot depot", from: t.surgeAt}, {name: "stalled owner", from: t.stallAt}, {name: "lost rack", from: t.loseAt}}
+	faults = slices.DeleteFunc(faults, func(p phase) bool { return p.from == 0 })
+	slices.SortStableFunc(faults, func(a, b phase) int { return cmp.Compare(a.from, b.from) })
+	phases := append([]phase{{name: "calm"}}, faults...)
+	for i, end := len(phases)-1, t.duration; i >= 0; i-- {
+		phases[i].to, end = end, phases[i].from
+	}
+	return phases
 }
 
 func (t timetable) start() time.Time { return time.Unix(t.startUnix, 0) }

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/admin"
+	"strake/internal/tools/bench"
+	"strake/test/fleet/reference"
+)
+
+const (
+	referenceBlobs, referenceBlobBytes = 20_000, 1024
+
+	// referenceLingers is how long its nodes outlast the load, for the last answers.
+	referenceLingers = 5 * time.Second
+)
+
+func (s *settings) referenceSuffix() string { return fmt.Sprintf("-%d.reference.json", s.seed) }
+
+// runReference measures the reference program, with a node on each storage machine and the load from every generator.
+func (m *machine) runReference(ctx context.Context) error {
+	if err := m.timetable.check(); err != nil {
+		return err
+	}
+	var hosts []string
+	for _, n := range m.client.Cluster.With(admin.Extent) {
+		hosts = append(hosts, hostOf(n))
+	}
+	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
+	ctx, cancel := context.WithDeadline(ctx, m.time(m.referenceFor+referenceLingers))
+	defer cancel()
+	var parts errgroup.Group
+	parts.Go(func() error { return m.serveReference(ctx, hosts) })
+	parts.Go(func() error { return m.loadReference(ctx, hosts) })
+	return parts.Wait()
+}
+
+func (m *machine) referenceAddrs(host string) (clients, links string) {
+	return net.JoinHostPort(host, strconv.Itoa(m.referencePort)), net.JoinHostPort(host, strconv.Itoa(m.referencePort+1))
+}
+
+func (m *machine) serveReference(ctx context.Context, hosts []string) (err error) {
+	config := reference.Config{Self: slices.Index(hosts, m.host)}
+	if config.Self < 0 {
+		return nil
+	}
+	for _, host := range hosts {
+		_, links := m.referenceAddrs(host)
+		config.Peers = append(config.Peers, links)
+	}
+	if config.Journal, err = os.CreateTemp(m.dataDir, "reference"); err != nil {
+		return err
+	}
+	defer os.Remove(config.Journal.Name())
+	defer config.Journal.Close()
+	clients, links := m.referenceAddrs(m.host)
+	if config.Clients, err = net.Listen("tcp", clients); err != nil {
+		return err
+	}
+	if config.Links, err = net.Listen("tcp", links); err != nil {
+		return errors.Join(err, config.Clients.Close())
+	}
+	if err := reference.Serve(ctx, config); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return nil
+}
+
+// loadReference offers half gets and half puts. Spare generators take part, so that the sick ones can be left out of the run.
+func (m *machine) loadReference(ctx context.Context, hosts []string) error {
+	o := m.load(slices.Index(m.hosts.Generators, m.host), len(m.hosts.Generators))
+	if o.Shard < 0 {
+		return nil
+	}
+	o.Workload, o.Shape, o.Duration = "blobs", bench.Shape{Objects: referenceBlobs, Bytes: referenceBlobBytes, Reads: 0.5}, m.referenceFor
+	for _, host := range hosts {
+		clients, _ := m.referenceAddrs(host)
+		url := "http://" + clients
+		o.Frontends = append(o.Frontends, bench.Frontend{Blob: url, Queue: url, Table: url})
+	}
+	report, err := m.offer(ctx, o)
+	if err != nil {
+		return err
+	}
+	stage := report.Stages[0]
+	fmt.Printf("%s: p99 %.1f ms, with %v\n", m.host, stage.Summary.All.P99, stage.Vitals(0, len(stage.Seconds)))
+	return writeJSON(filepath.Join(m.outDir, m.host+m.referenceSuffix()), report)
+}
