@@ -53,11 +53,22 @@ A second rehearsal had the nodes of 0.8.0, and we stopped one generator for 1.5 
 `per-machine=3` puts three nodes behind one link, and the fault `steal` pauses all the nodes of a machine for twelve times the processor time that they use, in bursts of 50 to 250 ms. A hypervisor steals only from a machine with work, so one that has been emptied looks sound again, as in the large run.
 A CPU quota would not do, since it makes a node evenly slow, and only once it is busy. A stall and a theft count their holds on a process, so that neither undoes the other.
 
+These are single runs of `-scenarios calm -duration 15s -shape nodes=15,per-machine=3,workload=rows,bytes=1024`, on eight shared cores.
+
+| `-faults` | the gap | the last p99 | the rise of other ranges' p99 | the host at its peak |
+| --- | --- | --- | --- | --- |
+| none | 0.05 s | 26 ms | 1.06 times | 18% busy |
+| `steal:owner@0s` | 0.93 | 270 | 10.6 | 61% |
+| the same, void | 4.46 | 258 | 4.2 | 85% |
+
+All three nodes of the machine were called limping within 1.4 s. Yet p99 stayed ten times higher to the end, probably because a fifth of the requests still entered through that machine's front-ends. We did not check that.
+The last run's times mean little, but its log shows a fault of Strake's: **the hot range was moved from the limping node to its neighbour on the same machine,** 2 ms after that one had been called limping too, and stayed there for 5 s.
+
 ## What remains
 
 - The lab's pauses do not appear in `/proc/stat`, so a node that reports its steal will see only its own lateness there.
 - The lab has no `depots` after a crowd of uploads, which is what left 2,614 ranges, and no resignation at each step of a change.
-- No cause of the sixth run has been reproduced with these tools yet, and the gap of 6.8 s in row writes is unexplained.
+- Of the sixth run's causes, the lab has shown only the harm of one stolen machine. The forgiving, the resignation and the needless splits are still to be reproduced, and the gap of 6.8 s in row writes is unexplained.
 - The records count no calls between nodes and no hedges, and take no profiles.
 - The operator chooses the spare generators by hand, from what the step `reference` prints. A generator can still fall sick later.
 - The judge's limit on the gap is 5 s, and it only shows the changes to the range map and the cost. The aims are 2 s, 300 changes and 500 µs.
