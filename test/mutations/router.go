@@ -12,6 +12,8 @@ var routerMutations = []mutation{
 
 	{13, "a sweep forgets the requests whose waits are not over yet",
 		one("partition/router/sweep.go", "if next != 0 {", "if false {")},
+	{13, "a request that the sweep has woken goes by its loop's reading of the time",
+		one("partition/router/call.go", "e.setTime(time.Now())", "e.readTime()")},
 	{13, "a request may be held past the promised time",
 		one("partition/router/router.go", "requestTimeout = limits.Command", "requestTimeout = limits.Command + 23*time.Second")},
 

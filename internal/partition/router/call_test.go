@@ -78,3 +78,37 @@ func TestEachRequestThatIsNotAnsweredEndsAtItsOwnDeadline(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+// A loop reads the time before it takes a task, and may lose its core in between. So a request that the sweep has
+// woken may be told of a time before the end of its wait. The sweep does not come for it again.
+func TestARequestEndsInTimeThoughItsLoopsReadingOfTheTimeIsOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		const limit = 200 * time.Millisecond
+		network, loops := rpctest.NewNetwork(), loop.New()
+		newOwner(t, network, "owner", func(rpc.Call, []byte) {})
+		r, manager := start(t, network.Endpoint(t, "front"))
+		manager <- ownedBy("owner", 1)
+		time.Sleep(time.Second)
+
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		var waiting atomic.Int64
+		for range 1000 { // Most find no room in the window, and wait for their turns.
+			var once sync.Once
+			connection := new(loop.Coroutine)
+			connection.Init(loops, loop.Intake, func(stay loop.Stay) {
+				once.Do(func() {
+					defer waiting.Add(-1)
+					_, _ = r.Execute(stayingContext{ctx, stay}, read, partition.Request{})
+				})
+			})
+			connection.Task.Init(loops, loop.Intake, loop.Func(func(now time.Time) { connection.Run(now.Add(-time.Microsecond)) }))
+			waiting.Add(1)
+			connection.Wake()
+		}
+		if time.Sleep(2 * limit); waiting.Load() > 0 {
+			t.Errorf("%d requests have outlived their deadline", waiting.Load())
+		}
+	})
+}

@@ -64,10 +64,9 @@ func (r *Router) begin(e *execution) {
 }
 
 // readTime follows each wait. On a loop it reads no clock.
-func (e *execution) readTime() {
-	e.now = e.stay.Now()
-	e.uptime = e.now.Sub(e.started)
-}
+func (e *execution) readTime() { e.setTime(e.stay.Now()) }
+
+func (e *execution) setTime(now time.Time) { e.now, e.uptime = now, now.Sub(e.started) }
 
 func (e *execution) timeLeft() time.Duration { return e.deadline.Sub(e.now) }
 
