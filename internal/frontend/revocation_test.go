@@ -56,6 +56,7 @@ type site struct {
 
 	beforeStaleSends atomic.Pointer[func(partition.Request)]
 	extentsHang      atomic.Bool
+	cachedReads      atomic.Int64  // So many more reads find their bytes in the page cache.
 	blobsMovedBy     atomic.Uint64 // See moveBlobs.
 }
 
@@ -119,6 +120,13 @@ func (r staleRouter) Execute(ctx context.Context, command *partition.Command, re
 
 func (*site) Learn([]stream.Extent)                                   {}
 func (*site) PinForReading(context.Context, []stream.ExtentID) func() { return func() {} }
+
+func (s *site) ReadIfCached(dst []byte, span stream.Span, offset, length int64) ([]byte, bool) {
+	if s.cachedReads.Add(-1) < 0 {
+		return dst, false
+	}
+	return must.Get(s.store.ReadBlob(dst, span, offset, length)), true
+}
 
 func (s *site) Read(ctx context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 	if s.extentsHang.Load() {

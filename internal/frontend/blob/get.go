@@ -6,12 +6,9 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
-	"strake/internal/stream"
-	"strake/internal/trace"
 )
 
 // maxSummedRangeBytes is the longest range whose checksum may be asked for.
@@ -116,19 +113,14 @@ func setContentRange(w *rest.Response, within blob.Range, size int64) {
 }
 
 func (c *call) sendContent(content *blob.Content, p proof) error {
-	if content.Served() && p == (proof{}) {
-		c.w.Send(content.Data)
-		c.w.Recycle(content.Buffer)
-		return nil
+	if p == (proof{}) && (content.Served() || isSmall(content)) {
+		return c.sendWhole(content)
 	}
 	c.r.LeaveLoops()
-	length := content.Range.Len()
-	switch {
-	case p.md5 || p.crc64:
+	if p.md5 || p.crc64 {
 		return c.sendSummed(content, p)
-	case length <= windowBytes && len(content.Pieces) <= windowPieces && !p.structured:
-		return c.sendShort(content)
 	}
+	length := content.Range.Len()
 	source, err := sourceOf(c, content)
 	if err != nil {
 		return err
@@ -153,7 +145,7 @@ func sourceOf(c *call, content *blob.Content) (*download, error) {
 		}
 		return source, nil
 	}
-	data, err := readWhole(c, content, content.Range.Len())
+	data, err := c.readSmall(content)
 	return &download{ready: data, release: func() {}}, err
 }
 
@@ -181,21 +173,19 @@ func IsEmpty(w *rest.Response) bool {
 	return w.Length() == 0
 }
 
-// sendShort reads what a busy owner would not, before the status is sent, so that a failure can still be told.
-func (c *call) sendShort(content *blob.Content) error {
-	defer c.Hold(content)()
-	if err := c.r.ReserveToRead(content.Range.Len()); err != nil {
-		return err
+// sendWhole sends what the owner has served. It reads what a busy owner would not before
+// the status is sent, so that a failure can still be told.
+func (c *call) sendWhole(content *blob.Content) (err error) {
+	data, memory := content.Data, content.Buffer
+	if !content.Served() {
+		if data, err = c.readSmall(content); err != nil {
+			return err
+		}
+		memory = data
 	}
-	defer trace.RequestOf(c.r.Context()).AddSince(trace.Disk, time.Now())
-	data, err := blob.Gather(content.Pieces, content.Range, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
-		return c.Streams.Read(c.r.Context(), dst, span, offset, length)
-	})
-	if err == nil {
-		c.w.Send(data)
-		c.w.Recycle(data)
-	}
-	return err
+	c.w.Send(data)
+	c.w.Recycle(memory)
+	return nil
 }
 
 // sendSummed reads a short range whole, since its checksum goes before it.

@@ -31,6 +31,7 @@ type Streams interface {
 	Learn(extents []stream.Extent)
 	PinForReading(ctx context.Context, extents []stream.ExtentID) (release func())
 	Read(ctx context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error)
+	ReadIfCached(dst []byte, span stream.Span, offset, length int64) (_ []byte, ok bool)
 }
 
 // Config is what the service depends on.

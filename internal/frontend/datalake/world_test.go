@@ -142,6 +142,10 @@ type storeStreams struct{ store *objecttest.Store }
 func (storeStreams) Learn([]stream.Extent)                                   {}
 func (storeStreams) PinForReading(context.Context, []stream.ExtentID) func() { return func() {} }
 
+func (storeStreams) ReadIfCached(dst []byte, _ stream.Span, _, _ int64) ([]byte, bool) {
+	return dst, false
+}
+
 func (s storeStreams) Read(_ context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 	return s.store.ReadBlob(dst, span, offset, length)
 }

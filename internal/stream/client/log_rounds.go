@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -19,6 +20,8 @@ const (
 	// fewer logs has load that cannot be spread, whose server needs its groups deep.
 	ampleRecords, ampleLogs = 20, 3
 )
+
+var shortRounds, untimedRounds = experiment.New("short-rounds"), experiment.New("untimed-rounds")
 
 // rounds is the group commit of all a client's logs together. While one round
 // is being synced the next gathers. It then leaves at the end of a pass, in
@@ -105,7 +108,14 @@ func (rs *rounds) takeIfDue(now time.Time) (logs []*Log) {
 		return nil
 	}
 	ample := rs.records.Load() >= ampleRecords && len(rs.waiting) >= ampleLogs
-	if due := rs.sentAt.Add(maxRoundWait); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
+	longest := maxRoundWait
+	if experiment.Built && shortRounds.On() {
+		longest = 300 * time.Microsecond
+	}
+	if experiment.Built && untimedRounds.On() {
+		longest = time.Second
+	}
+	if due := rs.sentAt.Add(longest); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
 		rs.task.WakeBy(due)
 		return nil
 	}
