@@ -11,6 +11,7 @@
 //     the offset, and under the stamp, for which it was written.
 //  4. A journal that could not be read in full is not changed.
 //  5. A segment leaves the ring by being retained only once its index is durable.
+//  6. A removed segment is cut short only once the loss of its name is durable.
 package journal
 
 import (
@@ -57,9 +58,12 @@ type Journal struct {
 	unread       error
 
 	nextBatch   uint64 // The writer's own.
-	nextSegment uint64 // Tend's own,
-	unsynced    bool   // as is this: a name has changed, and the directory could not be opened.
 	zeroedBytes atomic.Int64
+
+	// Only the caller of Tend touches these.
+	nextSegment uint64
+	unsynced    bool       // A name has changed, and the directory could not be opened.
+	nameless    []*segment // Removed, oldest first, and still open until FreeStep has freed them.
 
 	// A segment goes from ready to current to filled to released, and round again.
 	mu           sync.Mutex
@@ -227,6 +231,7 @@ func (j *Journal) Close() {
 	for _, s := range j.retained {
 		s.close()
 	}
+	j.freeAll()
 }
 
 func (j *Journal) all() (segments []*segment) {

@@ -130,8 +130,7 @@ func (j *Journal) appendPages(s *segment, tail []byte) (err error) {
 		err = s.reader.Sync()
 	}
 	if err == nil {
-		_ = s.writer.Close() // Every write was synchronous.
-		s.writer = nil
+		s.closeWriter()
 	}
 	return err
 }

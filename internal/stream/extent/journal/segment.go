@@ -33,7 +33,7 @@ const (
 	// Zeros avoid that, and are worth it only if batches are smaller.
 	firstSyncCostBytes = 12 << 10
 
-	// A new segment takes at most this fraction of the free space.
+	// A new segment takes at most this fraction of the free space, and so do those that wait to be freed.
 	freeSpaceDivisor = 8
 )
 
@@ -49,12 +49,16 @@ type segment struct {
 }
 
 func (s *segment) close() {
-	// Every write was synchronous, so closing has nothing to report.
 	if s.reader != nil {
-		_ = s.reader.Close()
+		_ = s.reader.Close() // Every write was synchronous, so closing has nothing to report.
 	}
+	s.closeWriter()
+}
+
+func (s *segment) closeWriter() {
 	if s.writer != nil {
 		_ = s.writer.Close()
+		s.writer = nil
 	}
 }
 
@@ -118,7 +122,7 @@ func (j *Journal) nextStep(freeBytes int64) func() error {
 		if wanted && s.size >= j.segmentBytes || len(j.ready) == 0 && s.size >= j.config.MinSegmentBytes {
 			return func() error { return j.recycle(s) }
 		}
-		return func() error { return j.remove(s) }
+		return func() error { return j.remove(s, freeBytes) }
 	case len(j.ready) == 0:
 		affordable := freeBytes / freeSpaceDivisor / disk.PageBytes * disk.PageBytes
 		size := max(j.config.MinSegmentBytes, min(j.segmentBytes, affordable))
@@ -127,7 +131,7 @@ func (j *Journal) nextStep(freeBytes int64) func() error {
 	case quiet && len(j.ready) > 1 && standingRoom < 0:
 		s := j.ready[len(j.ready)-1]
 		j.ready = j.ready[:len(j.ready)-1]
-		return func() error { return j.remove(s) }
+		return func() error { return j.remove(s, freeBytes) }
 	}
 	return nil
 }
@@ -182,22 +186,13 @@ func (j *Journal) makeReady(s *segment, err error) error {
 		err = j.syncNames()
 	}
 	if err != nil {
-		_ = j.remove(s) // It holds no batch, so the next start can use it if it stays.
+		_ = j.remove(s, 0) // It holds no batch, so the next start can use it if it stays.
 		return err
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.ready = append(j.ready, s)
 	return nil
-}
-
-// remove syncs each time, so that a crash cannot keep an older segment and lose a newer.
-func (j *Journal) remove(s *segment) error {
-	s.close()
-	if err := j.config.FS.Remove(s.name); err != nil {
-		return err
-	}
-	return j.syncNames()
 }
 
 // syncNames is Tend's first step for as long as it has not been tried.
