@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,4 +96,35 @@ func TestNotModifiedHasTheCacheControlOfTheBlob(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASmallReadIsRightHoweverMuchOfItThisNodeHasCached(t *testing.T) {
+	const pieces = 10 // An owner does not serve so many.
+	for name, tc := range map[string]struct {
+		pieceBytes  int
+		cachedReads int64
+		extentsHang bool
+		status      int
+	}{
+		"all of it, and no other replica answers": {5000, pieces, true, http.StatusOK},
+		"none of it": {5000, 0, false, http.StatusOK},
+		"its start":  {5000, pieces / 2, false, http.StatusOK},
+		"its start, and no other replica answers": {5000, pieces / 2, true, http.StatusServiceUnavailable},
+		"all of it, but too much for a loop":      {40_000, pieces, true, http.StatusServiceUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atSite(t, func(s *site) {
+				log, content := blobURL+"box/log?"+s.accountSignature(0), noise(pieces*tc.pieceBytes)
+				s.expect(http.StatusCreated, "PUT "+log, "", "x-ms-blob-type", "AppendBlob")
+				for piece := range slices.Chunk(content, tc.pieceBytes) {
+					s.expect(http.StatusCreated, "PUT "+log+"&comp=appendblock", string(piece))
+				}
+				s.cachedReads.Store(tc.cachedReads)
+				s.extentsHang.Store(tc.extentsHang)
+				if _, got := s.expect(tc.status, "GET "+log, ""); tc.status == http.StatusOK && got != string(content) {
+					s.Errorf("it gave %d bytes that are not the blob's %d", len(got), len(content))
+				}
+			})
+		})
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"strake/internal/buffer"
-	"strake/internal/experiment"
 	"strake/internal/object/blob"
 	"strake/internal/stream"
 	"strake/internal/trace"
@@ -16,18 +15,14 @@ const maxLoopBytes = 256 << 10
 
 var errNotCached = errors.New("this node does not have the bytes in memory")
 
-var ownReplica = experiment.New("own-replica")
-
 // readSmall reads all of a content that isSmall, and claims memory for the result. It leaves the loops if it may have to wait.
 func (c *call) readSmall(content *blob.Content) ([]byte, error) {
 	if len(content.Pieces) > windowPieces {
 		c.r.LeaveLoops()
 		return readWhole(c, content, content.Range.Len())
 	}
-	if experiment.Built && ownReplica.On() {
-		if data, ok := c.readOwnReplica(content); ok {
-			return data, nil
-		}
+	if data, ok := c.readOwnReplica(content); ok {
+		return data, nil
 	}
 	c.r.LeaveLoops()
 	defer c.Hold(content)()
