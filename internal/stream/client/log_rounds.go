@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -15,13 +14,12 @@ import (
 const (
 	// maxRoundWait is how long a round may hold up the next. Beyond it rounds
 	// overlap, so neither a long round trip nor one slow replica sets the pace.
-	maxRoundWait = 2 * time.Millisecond
+	// It is less than a sync, since a replica's journal gathers what arrives during one in any case.
+	maxRoundWait = 300 * time.Microsecond
 	// A round with this much gains too little from more to be worth holding up. One with
 	// fewer logs has load that cannot be spread, whose server needs its groups deep.
 	ampleRecords, ampleLogs = 20, 3
 )
-
-var shortRounds, untimedRounds = experiment.New("short-rounds"), experiment.New("untimed-rounds")
 
 // rounds is the group commit of all a client's logs together. While one round
 // is being synced the next gathers. It then leaves at the end of a pass, in
@@ -108,14 +106,7 @@ func (rs *rounds) takeIfDue(now time.Time) (logs []*Log) {
 		return nil
 	}
 	ample := rs.records.Load() >= ampleRecords && len(rs.waiting) >= ampleLogs
-	longest := maxRoundWait
-	if experiment.Built && shortRounds.On() {
-		longest = 300 * time.Microsecond
-	}
-	if experiment.Built && untimedRounds.On() {
-		longest = time.Second
-	}
-	if due := rs.sentAt.Add(longest); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
+	if due := rs.sentAt.Add(maxRoundWait); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
 		rs.task.WakeBy(due)
 		return nil
 	}

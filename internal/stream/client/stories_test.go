@@ -115,7 +115,7 @@ func (s *story) do(command string, words []string, o *owner) string {
 	case "send":
 		for _, record := range words {
 			o.send(record)
-			time.Sleep(maxRoundWait) // Each is a batch of its own.
+			time.Sleep(2 * time.Millisecond) // Each is a batch of its own.
 		}
 	case "await":
 		return o.await()
