@@ -12,7 +12,7 @@ import (
 // A disk that discards what is freed serves nothing else meanwhile, so files are freed in steps.
 const freeStepBytes = 1 << 20
 
-// removeGarbage deletes files, in the lowest class unless it has fallen behind or space is short.
+// removeGarbage frees removed segments and deletes files, in the lowest class unless it has fallen behind or space is short.
 func (c *reclaimer) removeGarbage() {
 	for range wait.Ticks(c.life.ctx, maintenanceInterval) {
 		c.table.mu.Lock()
@@ -31,6 +31,14 @@ func (c *reclaimer) removeGarbage() {
 				class = admission.Flush
 			}
 			return c.io.scheduler.Run(c.life.ctx, class, 0, func(_, _ int64) error { return step() })
+		}
+		if short {
+			c.io.journal.FreeExcess(0)
+		}
+		for range c.io.journal.StepsToFree() {
+			if schedule(func() error { c.io.journal.FreeStep(); return nil }) != nil {
+				return // The store is stopping.
+			}
 		}
 		for _, f := range garbage {
 			err := c.removeFile(f, schedule)

@@ -24,14 +24,11 @@ const (
 func (w *journalWriter) maintain(ctx context.Context) {
 	ticker := wait.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	var rested <-chan time.Time // Nil unless removed segments are being freed.
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.journal.NeedsTending():
-		case <-rested:
-			rested = nil
 		case <-ticker.C:
 			w.table.mu.Lock()
 			if w.unwrittenLocked() && len(w.next.waiters) == 0 {
@@ -39,21 +36,16 @@ func (w *journalWriter) maintain(ctx context.Context) {
 			}
 			w.table.mu.Unlock()
 		}
-		free := w.prepareSegments()
-		if rested == nil {
-			if rest, freed := w.journal.FreeStep(free); freed {
-				rested = time.After(rest)
-			}
-		}
+		w.prepareSegments()
 	}
 }
 
-// prepareSegments readies journal segments, and takes stock of the space that is left. It returns that, or zero if it cannot tell.
-func (w *journalWriter) prepareSegments() (freeBytes int64) {
+// prepareSegments readies journal segments, and takes stock of the space that is left.
+func (w *journalWriter) prepareSegments() {
 	failed := w.health.hasFailed()
 	free, err := w.space.fs.FreeBytes()
 	if err != nil || failed {
-		return 0
+		return
 	}
 	err = w.journal.Tend(free)
 	usage := w.journal.Usage()
@@ -78,7 +70,6 @@ func (w *journalWriter) prepareSegments() (freeBytes int64) {
 	default:
 		w.refusal = nil
 	}
-	return w.space.freeBytes
 }
 
 // isOverrunLocked reports whether appends are refused because the journal has outgrown its limit.

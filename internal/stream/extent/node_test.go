@@ -167,6 +167,22 @@ func (r *rig) churn(firstID stream.ExtentID, between func()) {
 	}
 }
 
+func TestTheSpaceOfRemovedSegmentsIsFreed(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		const segmentBytes = 3 << 20 // More than is freed in one step.
+		r.limits.MinSegmentBytes, r.limits.MaxSegmentBytes, r.limits.JournalBytes = segmentBytes, segmentBytes, 64<<20
+		r.crashAndRestart()
+		r.create(stream.Log, 1)
+		r.grow(1, nil, slices.Repeat([]int{1 << 20}, 7)...)
+		busy := r.disk.UsedBytes()
+		r.delete(1)
+		time.Sleep(2 * time.Minute)
+		if used, steps := r.disk.UsedBytes(), r.node.storeOf(1).journal.StepsToFree(); used >= busy || steps > 0 {
+			r.t.Errorf("files with names went from %d bytes to %d, and others have %d steps left", busy, used, steps)
+		}
+	})
+}
+
 func TestShortLivedLogsNeverLeaveTheJournal(t *testing.T) {
 	withRig(t, 1, func(r *rig) {
 		r.create(stream.Log, 1)

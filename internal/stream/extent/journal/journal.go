@@ -58,12 +58,9 @@ type Journal struct {
 	unread       error
 
 	nextBatch   uint64 // The writer's own.
+	nextSegment uint64 // Tend's own,
+	unsynced    bool   // as is this: a name has changed, and the directory could not be opened.
 	zeroedBytes atomic.Int64
-
-	// Only the caller of Tend touches these.
-	nextSegment uint64
-	unsynced    bool       // A name has changed, and the directory could not be opened.
-	nameless    []*segment // Removed, oldest first, and still open until FreeStep has freed them.
 
 	// A segment goes from ready to current to filled to released, and round again.
 	mu           sync.Mutex
@@ -71,6 +68,7 @@ type Journal struct {
 	current      *segment
 	filled       []*segment
 	released     []*segment
+	nameless     []*segment          // Removed, but open until they have been freed.
 	retained     map[uint64]*segment // By number. One is also in released until its index is written.
 	retaining    bool                // The last segment to leave the ring was retained.
 	batchBytes   int64               // The mean size of a batch in the last segment that was filled.
@@ -222,6 +220,7 @@ func (j *Journal) Usage() (u Usage) {
 
 // Close closes the files. Nothing else may be running.
 func (j *Journal) Close() {
+	j.FreeExcess(0)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, s := range j.all() {
@@ -231,7 +230,6 @@ func (j *Journal) Close() {
 	for _, s := range j.retained {
 		s.close()
 	}
-	j.freeAll()
 }
 
 func (j *Journal) all() (segments []*segment) {

@@ -1,18 +1,11 @@
 package journal
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
-// A file system that discards what it frees holds up every sync meanwhile. So a removed segment stays open
-// without a name, and gives its space back in short steps. After a crash the file system frees such a file.
+// A disk that discards what is freed serves nothing else meanwhile. So a removed segment stays open without
+// a name, and gives its space back in steps. After a crash the file system frees such a file by itself.
 const (
 	freeStepBytes = 2 << 20
-
-	// A step is followed by a rest that is this many times as long, up to maxRest.
-	restsPerStep = 3
-	maxRest      = 100 * time.Millisecond
 
 	// maxNameless bounds the descriptors that removed segments hold.
 	maxNameless = 64
@@ -25,46 +18,62 @@ func (j *Journal) remove(s *segment, freeBytes int64) error {
 	if err == nil {
 		err = j.syncNames()
 	}
-	if err != nil || s.reader == nil || s.size <= freeStepBytes || !affordable(append(slices.Clip(j.nameless), s), freeBytes) {
+	if err != nil || s.reader == nil || s.size <= freeStepBytes {
 		s.close()
 		return err
 	}
 	s.closeWriter()
+	j.mu.Lock()
 	j.nameless = append(j.nameless, s)
+	j.mu.Unlock()
+	j.FreeExcess(freeBytes)
 	return nil
 }
 
-// affordable reports whether a disk can wait for the space of these segments.
-func affordable(nameless []*segment, freeBytes int64) bool {
-	var bytes int64
-	for _, s := range nameless {
-		bytes += s.size
+// FreeExcess frees at once those removed segments whose space a disk with so many free bytes cannot wait for.
+func (j *Journal) FreeExcess(freeBytes int64) {
+	j.mu.Lock()
+	kept, room := 0, freeBytes/freeSpaceDivisor
+	for kept < min(len(j.nameless), maxNameless) && j.nameless[kept].size <= room {
+		room -= j.nameless[kept].size
+		kept++
 	}
-	return len(nameless) <= maxNameless && bytes <= freeBytes/freeSpaceDivisor
-}
-
-// FreeStep gives back a little of the space of removed segments, or all of it if the disk is short. It returns how long
-// to rest before the next step, or false if there was nothing to free. Only the caller of Tend may use it.
-func (j *Journal) FreeStep(freeBytes int64) (rest time.Duration, freed bool) {
-	switch {
-	case len(j.nameless) == 0:
-		return 0, false
-	case !affordable(j.nameless, freeBytes):
-		j.freeAll()
-		return 0, true
-	}
-	began, s := time.Now(), j.nameless[0]
-	s.size -= freeStepBytes
-	if s.size <= 0 || s.reader.Truncate(s.size) != nil { // Closing it frees the rest.
+	excess := j.nameless[kept:]
+	j.nameless = slices.Clip(j.nameless[:kept])
+	j.mu.Unlock()
+	for _, s := range excess {
 		s.close()
-		j.nameless = slices.Delete(j.nameless, 0, 1)
 	}
-	return min(restsPerStep*time.Since(began), maxRest), true
 }
 
-func (j *Journal) freeAll() {
+// StepsToFree is how many calls of FreeStep would free the segments that have been removed so far.
+func (j *Journal) StepsToFree() (steps int64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
 	for _, s := range j.nameless {
-		s.close()
+		steps += (s.size + freeStepBytes - 1) / freeStepBytes
 	}
-	j.nameless = nil
+	return steps
+}
+
+// FreeStep gives back a little of the space of removed segments. If that fails, it closes the file, which frees the rest.
+func (j *Journal) FreeStep() {
+	j.mu.Lock()
+	if len(j.nameless) == 0 {
+		j.mu.Unlock()
+		return
+	}
+	s := j.nameless[0]
+	j.nameless = j.nameless[1:]
+	j.mu.Unlock()
+
+	// A file system discards when it commits, so without the sync many steps would reach the disk as one.
+	s.size = max(0, s.size-freeStepBytes)
+	if s.reader.Truncate(s.size) != nil || s.reader.Sync() != nil || s.size == 0 {
+		s.close()
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.nameless = slices.Insert(j.nameless, 0, s)
 }

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/disk"
 	"strake/internal/disk/disktest"
+	"strake/internal/stream/extent/scheduler"
 	"strake/test/must"
 )
 
@@ -80,10 +82,9 @@ func TestARemovedSegmentIsFreedInSteps(t *testing.T) {
 		t.Errorf("the journal's files are %v", names)
 	}
 	var steps []int64
-	for before := files.bytes(); ; before = files.bytes() {
-		if _, freed := j.FreeStep(plenty); !freed {
-			break
-		}
+	for range j.StepsToFree() {
+		before := files.bytes()
+		j.FreeStep()
 		steps = append(steps, before-files.bytes())
 	}
 	if want := slices.Repeat([]int64{freeStepBytes, freeStepBytes, disk.PageBytes}, 2); !slices.Equal(steps, want) {
@@ -96,8 +97,9 @@ func TestADiskThatIsShortGetsTheSpaceAtOnce(t *testing.T) {
 	for name, free := range map[string]func(*Journal) error{
 		"when the segments are removed": func(j *Journal) error { return j.Tend(short) },
 		"while they are being freed": func(j *Journal) error {
-			defer j.FreeStep(short)
-			return j.Tend(plenty)
+			must.Succeed(t, j.Tend(plenty))
+			j.FreeStep()
+			return j.Tend(short)
 		},
 	} {
 		j, files := aboutToRemove(t, disktest.NewMemory(1))
@@ -124,20 +126,20 @@ func TestASegmentWhoseRemovalMayNotLastIsNotCutShort(t *testing.T) {
 	if j.Tend(plenty) == nil {
 		t.Fatal("the sync did not fail")
 	}
-	if _, freed := j.FreeStep(plenty); freed {
-		t.Error("a segment was cut short, though a crash could bring its name back")
+	if j.StepsToFree() > 0 {
+		t.Error("a segment would be cut short, though a crash could bring its name back")
 	}
 }
 
 func TestACrashWhileSegmentsAreFreedLeavesThemWholeOrGone(t *testing.T) {
-	const changes = 2 * 4 // For each segment a removal, a sync and two truncations.
+	const changes = 2 * 4 * 2 // Each segment has a removal and three truncations, with their syncs.
 	for run := range 3 * changes {
 		memory := disktest.NewMemory(uint64(run))
 		j, _ := aboutToRemove(t, memory)
 		memory.CrashAfter(1 + run%changes)
 		_ = j.Tend(plenty) // The crash may come here.
-		for freed := true; freed; {
-			_, freed = j.FreeStep(plenty)
+		for range j.StepsToFree() {
+			j.FreeStep()
 		}
 
 		tree, found := must.Get(memory.Mount()), new(transcript)
@@ -160,30 +162,33 @@ func BenchmarkWritesBesideRemovals(b *testing.B) {
 			defer tree.Close()
 			j := must.Get(Open(Config{FS: tree, MinSegmentBytes: size, MaxSegmentBytes: size}, new(transcript)))
 			defer j.Close()
+			paced := scheduler.New()
 			var took []time.Duration
 			var freeing time.Duration
 			for b.Loop() {
-				for len(j.ready) < segments+2 {
+				for range segments + 2 {
 					must.Succeed(b, j.create(size, true))
 				}
-				removed := slices.Clone(j.ready[2:])
-				j.ready = j.ready[:2]
+				removed := slices.Clone(j.ready[len(j.ready)-segments:])
+				j.ready = j.ready[:len(j.ready)-segments]
 				done := make(chan struct{})
 				var writing sync.WaitGroup
-				writing.Go(func() { took = append(took, timeBatches(j, done)...) })
+				writing.Go(func() { took = append(took, timeBatches(j, paced, done)...) })
 				began := time.Now()
 				for _, s := range removed {
 					must.Succeed(b, j.remove(s, freeBytes))
 				}
-				for rest, freed := j.FreeStep(freeBytes); freed; rest, freed = j.FreeStep(freeBytes) {
-					time.Sleep(rest)
+				for range j.StepsToFree() {
+					must.Succeed(b, paced.Run(b.Context(), admission.Scrub, 0, func(_, _ int64) error { j.FreeStep(); return nil }))
 				}
+				must.Succeed(b, j.create(disk.PageBytes, true)) // The file system commits, and so discards whatever it has put off.
 				freeing += time.Since(began)
+				time.Sleep(200 * time.Millisecond) // The discards may outlast the commit.
 				close(done)
 				writing.Wait()
 			}
 			slices.Sort(took)
-			for name, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
+			for name, share := range map[string]float64{"p50-ms": 0.5, "p90-ms": 0.9, "p99-ms": 0.99, "max-ms": 1} {
 				b.ReportMetric(took[int(share*float64(len(took)-1))].Seconds()*1000, name)
 			}
 			b.ReportMetric(freeing.Seconds()*1000/float64(b.N), "freeing-ms")
@@ -191,13 +196,14 @@ func BenchmarkWritesBesideRemovals(b *testing.B) {
 	}
 }
 
-func timeBatches(j *Journal, done <-chan struct{}) (took []time.Duration) {
+func timeBatches(j *Journal, paced *scheduler.Scheduler, done <-chan struct{}) (took []time.Duration) {
 	for ticks := time.Tick(time.Millisecond); ; {
 		var batch Batch
 		batch.Add(Record{Extent: 1, Data: dataOf(1)})
 		began := time.Now()
 		must.Get(writeBatch(j, &batch))
 		took = append(took, time.Since(began))
+		paced.NoteSync(took[len(took)-1])
 		select {
 		case <-done:
 			return took

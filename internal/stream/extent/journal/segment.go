@@ -85,6 +85,7 @@ func (j *Journal) Tend(freeBytes int64) error {
 	if j.unread != nil {
 		return j.unread
 	}
+	j.FreeExcess(freeBytes)
 	for {
 		step := j.nextStep(freeBytes)
 		if step == nil {
