@@ -145,7 +145,7 @@ func sourceOf(c *call, content *blob.Content) (*download, error) {
 		}
 		return source, nil
 	}
-	data, err := c.readSmall(content)
+	data, err := readSmall(c, content)
 	return &download{ready: data, release: func() {}}, err
 }
 
@@ -178,7 +178,7 @@ func IsEmpty(w *rest.Response) bool {
 func (c *call) sendWhole(content *blob.Content) (err error) {
 	data, memory := content.Data, content.Buffer
 	if !content.Served() {
-		if data, err = c.readSmall(content); err != nil {
+		if data, err = readSmall(c, content); err != nil {
 			return err
 		}
 		memory = data

@@ -16,12 +16,12 @@ const maxLoopBytes = 256 << 10
 var errNotCached = errors.New("this node does not have the bytes in memory")
 
 // readSmall reads all of a content that isSmall, and claims memory for the result. It leaves the loops if it may have to wait.
-func (c *call) readSmall(content *blob.Content) ([]byte, error) {
+func readSmall(c *call, content *blob.Content) ([]byte, error) {
 	if len(content.Pieces) > windowPieces {
 		c.r.LeaveLoops()
 		return readWhole(c, content, content.Range.Len())
 	}
-	if data, ok := c.readOwnReplica(content); ok {
+	if data, ok := readOwnReplica(c, content); ok {
 		return data, nil
 	}
 	c.r.LeaveLoops()
@@ -37,7 +37,7 @@ func (c *call) readSmall(content *blob.Content) ([]byte, error) {
 
 // readOwnReplica reports false unless this node has all of the content in its page cache, and memory to spare.
 // It needs no hold on the extents: it never waits, and a replica that has been deleted meanwhile is only a miss.
-func (c *call) readOwnReplica(content *blob.Content) (data []byte, ok bool) {
+func readOwnReplica(c *call, content *blob.Content) (data []byte, ok bool) {
 	if length := content.Range.Len(); length > maxLoopBytes || !c.r.ReserveIfFree(length) {
 		return nil, false
 	}

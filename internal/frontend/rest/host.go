@@ -58,14 +58,14 @@ func (r *Request) speaksDataLake() bool {
 	case http.MethodPost:
 		return dataLake || r.Header("x-ms-lease-action") != ""
 	case http.MethodDelete:
-		dataLake = dataLake || label != string(Blob) && r.isFromDataLakeSDK()
+		dataLake = dataLake || label != string(Blob) && isFromDataLakeSDK(r)
 	}
 	return dataLake || label == dataLakeLabel
 }
 
 // isFromDataLakeSDK is for the delete of a file, which most of those SDKs send in just the form of Delete Blob. Their older releases take
 // only this API's 200 for success. A Blob client that has borrowed such an SDK's pipeline still asks for XML, which this API never sends.
-func (r *Request) isFromDataLakeSDK() bool {
+func isFromDataLakeSDK(r *Request) bool {
 	for product := range strings.FieldsSeq(r.Header("User-Agent")) {
 		name, _, _ := strings.Cut(product, "/")
 		if strings.HasPrefix(name, "azsdk-") && (strings.HasSuffix(name, "datalake") || strings.HasSuffix(name, ".DataLake") || strings.HasSuffix(name, "-dfs")) {
