@@ -22,6 +22,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | entry | what it decided |
 | --- | --- |
 | [replication](replication.md) | The writer sends each append to all three replicas itself, in one round for all of a server's logs. |
+| [short-rounds](short-rounds.md) | A round holds up the next for 300 µs, and no longer for 2 ms. |
 | [slow-replicas](slow-replicas.md) | A log keeps several extents open, and hedges a late append to another, without a seal or a manager. |
 | [leases-and-fencing](leases-and-fencing.md) | Fences on the extent nodes guard writes, and the log's replicas confirm the owner after its reads, which a lease once spared them. |
 | [stamps](stamps.md) | The router confirms a read by the replicas' stamps, beside it, and deadlines go by a clock that every frame carries. Leases and witnesses go. |
@@ -30,6 +31,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [disks-that-lie](disks-that-lie.md) | Checksums cover where bytes belong, idle disks are probed, and coordinators hold space back. |
 | [sharing-the-disk](sharing-the-disk.md) | Bulk writes and deletions go in small steps, so that the journal's syncs do not queue behind them. |
 | [disk-scheduler](disk-scheduler.md) | One scheduler for each disk replaced those paces, with a budget that it finds by pausing to see how quick syncs can be. |
+| [freeing-segments](freeing-segments.md) | Removed segments are freed in steps, each with a sync, without which the steps did harm. |
+| [own-replica](own-replica.md) | A front-end reads a small blob from its own node's page cache without leaving the loops. |
 | [direct-reads](direct-reads.md) | Cold blocks are read past the page cache, in batches, with no thread waiting. |
 | [many-disks](many-disks.md) | Each disk is a complete store, and the stream manager knows only nodes. |
 | [missing-records](missing-records.md) | Only a record deletes a replica, and the record of deleted extents is kept for good. |
