@@ -46,6 +46,10 @@ var rangeMutations = []mutation{
 
 	{14, "an owner does not look at a write's deadline as it logs it",
 		one("partition/server/commit.go", "j.expiredAt(p.readClock()) || ", "")},
+	{14, "an owner only glances at the clock as it logs a write",
+		one("partition/server/range.go", "readClock: s.readClock,", "readClock: s.glanceAtClock,")},
+	{14, "an owner only glances at the clock before a read's snapshot",
+		one("partition/server/tx.go", "r.server.readClock()", "r.server.glanceAtClock()")},
 	{14, "a write's life is counted from its receipt",
 		one("partition/life.go", "min(a.Sent.Uptime, now.Uptime) + a.Timeout", "now.Uptime + a.Timeout")},
 	{14, "a write does not wait for the replicas' clocks",

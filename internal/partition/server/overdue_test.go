@@ -64,3 +64,19 @@ func TestAStepOfAnOwnersWallClockEndsTheAttemptsFromBefore(t *testing.T) {
 		b.must(b.putAs(r, b.server.readClock()))
 	})
 }
+
+// The read is the first to look at the clocks after the pause, so nothing but its own reading can show that the write is overdue.
+func TestAReadAfterAStepOfTheWallClockOvertakesNoPendingWrite(t *testing.T) {
+	withStoppedClocks(t, func(b *bench, r *Range, _ func(time.Duration, ...string)) {
+		b.slowDisks(500 * time.Millisecond)
+		written := b.start(r, partition.Writes, hullRow, time.Second, putting(hullRow))
+		time.Sleep(10 * time.Millisecond)
+		sent := b.server.readClock()
+		b.stepped.Add(int64(time.Minute))
+		if got, err := b.startAs(r, sent, partition.Reads, hullRow, time.Minute, getting(hullRow, time.Time{}))(); got != "new" || err != nil {
+			b.Errorf("the read got %q, %v", got, err)
+		}
+		_, err := written()
+		b.must(err)
+	})
+}
