@@ -20,7 +20,7 @@ The first fix verified the token again, and a test showed that it missed user de
 | The leader fetches them | A token of a new key would wait for the next round, and coordinators would need to reach the issuer. |
 | **Any front-end fetches them, and stores a change in the cluster** | Each front-end can be made to fetch once a second. |
 
-So only `go-jose` is used, for tokens and key sets. A fetch is made after the rows have been read, and stored only if they are unchanged, so a slow fetch cannot bring a withdrawn key back.
+So only `go-jose` was used, for tokens and key sets. Signatures have [since](bugs/unneeded-part-spoils-token.md) gone to `golang-jwt`. A fetch is made after the rows have been read, and stored only if they are unchanged, so a slow fetch cannot bring a withdrawn key back.
 
 ## User delegation keys
 

@@ -9,13 +9,7 @@ import (
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
-	"github.com/go-jose/go-jose/v4/jwt"
 )
-
-// algorithms are all those whose keys can be public.
-var algorithms = []jose.SignatureAlgorithm{
-	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
-}
 
 // Why a token is refused. None of them quotes it.
 var (
@@ -72,21 +66,17 @@ func (v *Verifier) Trusts(id *Identity) (issuer, key bool) {
 
 // Verify returns the identity in a token. With ErrSignature, that has only the Issuer, whose keys may have changed.
 func (v *Verifier) Verify(text string) (Identity, error) {
-	var c claims
-	token, err := jwt.ParseSigned(text, algorithms)
-	if err != nil || token.UnsafeClaimsWithoutVerification(&c) != nil || c.Expiry == nil || cmp.Or(c.Object, c.Subject) == "" {
+	t, ok := parseToken(text)
+	c := &t.claims
+	if !ok || c.Expiry == nil || cmp.Or(c.Object, c.Subject) == "" {
 		return Identity{}, ErrMalformed
 	}
-	i, err := v.find(&c)
+	i, err := v.find(c)
 	if err != nil {
 		return Identity{}, err
 	}
-	id, header := Identity{Issuer: v.issuers[i].Name, Generation: v.issuers[i].Generation}, token.Headers[0]
-	signed := func(key jose.JSONWebKey) bool {
-		fits := cmp.Or(header.KeyID, key.KeyID) == key.KeyID && cmp.Or(key.Algorithm, header.Algorithm) == header.Algorithm
-		return fits && token.Claims(key.Key) == nil
-	}
-	signer := slices.IndexFunc(v.keys[i].Keys, signed)
+	id := Identity{Issuer: v.issuers[i].Name, Generation: v.issuers[i].Generation}
+	signer := slices.IndexFunc(v.keys[i].Keys, t.isSignedBy)
 	if signer < 0 {
 		return id, ErrSignature
 	}

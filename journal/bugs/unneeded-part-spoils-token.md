@@ -15,13 +15,23 @@ A key is cut down to the nine members that a verifier uses before the library se
 
 We thought of reading a number in `groups` as its digits. But groups and subjects share one name space, and issuers that number their groups tend to number their users too.
 
-## Limits
+### The token's own header
 
-The library also parses a certificate in the header of the token itself, and refuses the token if that fails. The header is signed, so it cannot be cut down, and avoiding this would take a verifier of our own. No issuer is known to send such a token.
+go-jose also parses `x5c`, `jwk` and `nonce` in the header of the token itself, and refused the token if that failed. The header is signed, so it cannot be cut down. We first left this, in the wrong belief that it would take a verifier of our own.
+
+| option | verdict |
+| --- | --- |
+| Let Go accept negative serial numbers, with `GODEBUG`. | That mends one kind of certificate, and loosens TLS too. |
+| Give go-jose a header that is cut down, and an `OpaqueVerifier` that puts the real one back. | go-jose exports nothing that checks a signature of given bytes, so that verifier would need another library anyway. |
+| Use the parser of `golang-jwt`. | It ignores `crit`, accepts a repeated claim, and matches names in any case. |
+| Decode both parts with go-jose's JSON package, and check the signature with a signing method of `golang-jwt`. | This was chosen. The program already had that library, through etcd. |
+
+Reading the two libraries side by side showed one check that only go-jose makes: that a key's curve is the algorithm's. `isSignedBy` makes it.
+Any `crit`, and `b64` set to false, are refused. go-jose allowed `crit` to name `b64`, whose only use RFC 7797 forbids in a token.
 
 ## Tests
 
-`TestAClaimOfAnotherTypeSpoilsATokenOnlyIfItLimitsIt` and `TestAKeyIsKeptWhateverItsCertificateIs`.
+`TestAClaimOfAnotherTypeSpoilsATokenOnlyIfItLimitsIt` and `TestAKeyIsKeptWhateverItsCertificateIs`. `TestAHeaderSpoilsATokenOnlyByWhatAVerifierNeeds` has the header and what must still be refused, and `TestEveryAlgorithmIsVerifiedByItsOwnKeyAlone` crosses the ten algorithms with their keys.
 
 ## Attempts to break it
 
