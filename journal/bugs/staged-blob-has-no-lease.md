@@ -36,6 +36,8 @@ An independent reading followed every place that judges a lease without passing 
 - The Data Lake API checks a create's conditions before it marks the parents, and assumed that a missing blob has no lease. So the lease's own holder got 412. That check now asks the owner about a lease that the request names. See `TestTheHolderOfALeaseOnUncommittedBlocksMayCreateTheFile`.
 - Copy Blob needs an infinite lease on its destination, but took a finite one on uncommitted blocks. See `TestACopyNeedsAnInfiniteLeaseOnUncommittedBlocksToo`.
 
-A directory's rename does not look for such a lease at each new name before it begins. It gets 500, and is finished later, as for a lease that is taken meanwhile.
+A third was found by reading, and then shown by a test, in 9 cases of 9. A directory's rename did not look for such a lease at each new name before it began, and so got 500 when it was partly done. Its survey now refuses it with 412.
+Uncommitted blocks make no directory, so the check is needed even when the destination does not exist, where the survey had looked at no new name. Asking about each would have cost every such rename one more command for each file. It lists the destination once instead, with uncommitted blobs, and asks only if that command finds something or does not reach the end. That listing is left out if the survey has no time left. Without that rule five tests of Hadoop on slow listings got 500, even with the listing run beside the survey. Running it on demand, behind a `sync.Once`, hung the tests, probably since virtual time stands still while a goroutine waits for a mutex. A merge asks about each new name that has no blob.
+The question is a Get Block List under a lease ID that nobody can have, which needs no new command. See `TestADirectorysRenameOntoALeaseOnUncommittedBlocksIsRefusedAtOnce`.
 
 **Held** in one run on real processes. Lease Blob got 404 in a mixed cluster, whichever release owned the range. After finalize, a lease kept out a block, a put, a delete, a create and a file's rename. It did so after a split, after its owner was killed, and in a restored copy. `TestTheLeaseOfUncommittedBlocksOutlastsAFailover` adds a second site.

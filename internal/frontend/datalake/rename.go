@@ -24,6 +24,7 @@ type renaming struct {
 	source      blob.Ref
 	sourceGrant auth.Grant
 	merging     bool // The destination is a directory that may have had blobs beneath it already.
+	mayBeStaged bool // There may be blobs beneath the destination that have only uncommitted blocks.
 	copier      *blobapi.Copier
 
 	plan     plan

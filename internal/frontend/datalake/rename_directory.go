@@ -126,6 +126,9 @@ func (n *renaming) prepareDestination(source *intentLock, attributes blob.Attrib
 	if err == nil && n.merging {
 		err = cmp.Or(n.checkTargetConditions(existing), n.checkUnchanged(existing.Properties))
 	}
+	if err == nil && source.hasTime(surveyTime) {
+		n.mayBeStaged, err = n.mayHaveStaged()
+	}
 	if err == nil {
 		err = source.survey(n.checkArrival)
 	}
@@ -158,6 +161,17 @@ func (n *renaming) prepareDestination(source *intentLock, attributes blob.Attrib
 	return n.answer(http.StatusCreated, receipt, err)
 }
 
+// mayHaveStaged spares a rename to a new name a look at each path's new place. Uncommitted blocks make no directory, but may have a lease.
+func (n *renaming) mayHaveStaged() (found bool, _ error) {
+	if n.merging {
+		return true, nil
+	}
+	ctx, release := n.life.Step()
+	defer release()
+	progress, err := n.path.Container.List(ctx, &blob.Listing{Prefix: n.path.Name + "/", Uncommitted: true, Limit: 1}, func(*blob.Entry) { found = true })
+	return found || progress != blob.Done, err
+}
+
 // checkTargetConditions is for a merge, which leaves its destination's blob as it is, so nothing that protects that is in its way.
 func (n *renaming) checkTargetConditions(existing found) error {
 	err := n.checkDirectory(n.path, existing, n.Target)
@@ -188,10 +202,17 @@ func (n *renaming) placeOf(path blob.Ref) blob.Ref {
 func (n *renaming) checkArrival(path blob.Ref, seen sighting) error {
 	n.plan.move(seen.writtenAt)
 	to := n.placeOf(path)
-	if err := blobapi.CheckNames(to); err != nil || !n.merging {
+	if err := blobapi.CheckNames(to); err != nil || !n.mayBeStaged {
 		return err
 	}
-	existing, err := lookUp(n.life.Context(), to)
+	var existing found
+	var err error
+	if n.merging {
+		existing, err = lookUp(n.life.Context(), to)
+	}
+	if err == nil && !existing.hasBlob() {
+		err = asUnapplied(blob.CheckUnleased(n.life.Context(), to))
+	}
 	switch {
 	case err != nil || existing.kind == absent:
 		return err

@@ -132,3 +132,30 @@ func TestTheHolderOfALeaseOnUncommittedBlocksMayCreateTheFile(t *testing.T) {
 		w.has("a")
 	})
 }
+
+func TestADirectorysRenameOntoALeaseOnUncommittedBlocksIsRefusedAtOnce(t *testing.T) {
+	for _, leased := range []string{"to", "to/b", "to/sub", "to/sub/c"} {
+		for _, there := range []string{"", "to/other", "to/sub/other"} {
+			t.Run(leased+" beside "+there, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					for _, name := range []string{"from/a", "from/b", "from/sub/c"} {
+						w.expect(http.StatusCreated, "PUT "+name+"?resource=file", "")
+					}
+					if there != "" {
+						w.expect(http.StatusCreated, "PUT "+there, "x", "x-ms-blob-type", "BlockBlob")
+					}
+					for _, name := range []string{leased, "to/aside"} {
+						w.expect(http.StatusCreated, "PUT "+name+"?comp=block&blockid=AAAA", "x")
+						w.expect(http.StatusCreated, "PUT "+name+"?comp=lease", "", "x-ms-lease-action", "acquire", "x-ms-lease-duration", "-1", "x-ms-proposed-lease-id", someLease)
+					}
+					w.expect(http.StatusPreconditionFailed, "PUT to", "", from("from")...)
+					w.expect(http.StatusOK, "HEAD from/a", "")
+					w.expect(http.StatusNotFound, "HEAD to/a", "")
+					w.expect(http.StatusOK, "PUT "+leased+"?comp=lease", "", "x-ms-lease-action", "release", "x-ms-lease-id", someLease)
+					w.expect(http.StatusCreated, "PUT to", "", from("from")...)
+					w.expect(http.StatusOK, "HEAD to/sub/c", "")
+				})
+			})
+		}
+	}
+}

@@ -28,6 +28,18 @@ func (r Ref) AdmitNew(ctx context.Context, k Conditions) error {
 	return k.admitFirst(Lease{}, 0)
 }
 
+// CheckUnleased refuses, as a write without a lease would, a blob that has no head and is leased.
+func CheckUnleased(ctx context.Context, r Ref) error {
+	_, err := r.BlockList(ctx, 0, Committed, Conditions{LeaseID: "none"}) // Every lease's ID is a UUID.
+	switch refusalCode(err) {
+	case "":
+		return err
+	case "LeaseIdMismatchWithBlobOperation":
+		return errLeaseMissing
+	}
+	return nil
+}
+
 // leaseUncommitted changes the lease of a blob that has no head.
 func leaseUncommitted(b *rows, a *leaseArgs) (Receipt, error) {
 	s, err := b.stages.leasedStage()
