@@ -23,8 +23,20 @@ The marks need no new format. Release 0.8.0 takes one for a piece of an empty sp
 
 Rows from earlier restores have gaps. A list of blocks reads them as marks of a second kind, which says that the IDs are gone too. The first plan was to treat them like the others.
 That would have been a wrong answer: a piece without an ID belongs to the block before it, so that block would have been listed, and committed, with its lost neighbours' length.
-So Get Block List still fails for such a blob, and Put Block List does not know the block before a gap. These marks are never stored.
-A first version let snapshots and renames carry such gaps too. `TestAMissingSegmentIsNeverTakenForZeros` failed, and rightly: a gap cannot be told from a segment's row that is missing. So those still refuse a gap.
+So Put Block List does not know the block before a gap by its own ID. For Get Block List there were four options.
+
+| option | verdict |
+| --- | --- |
+| Fail with 500. | This was the first fix. A client cannot even learn which blocks are sound. |
+| List only the sound blocks. | A client that adds a block to that list would commit a shorter blob, silently. |
+| List the block before the gap with the length that is left, and the gap as another. | That block may have lost its end, and its client would commit it short. |
+| List both as one block, with their whole length and an ID that stands in. | This was chosen. The sizes add up to the blob's, and a commit of that list keeps every byte in its place, with the lost ones still failing. |
+
+The ID is `lost-`, the time of the content and the offset. It is stored with the first commit, so that the client's list stays valid. It has 38 bytes whatever the others have, since one as short as theirs could be a lost or a staged block's.
+
+Snapshots and renames carry the marks, for append blobs too. We first refused that, because a gap cannot be told from a segment's row that is missing. But it need not be: a restore shows a blob only when it has all its rows, and [no command opens a partial copy](half-seeded-zeros.md), so a writer that misses a row has lost those bytes too. The same reads fail in the copy as in the original. A missing last segment is still an error.
+
+Release 0.8.0 would take a stored mark without an ID for a part of the block before it, and list that wrongly. So until format 9 is finalized none is stored, and those three requests get 500 as they did.
 
 Reading the code showed a second fault. A restore also dropped the lost pieces of uncommitted blocks. One that had lost all of them had no first piece, where its ID is looked for, and one that had lost its end would have been committed short.
 Marks mend both. An old row with no first piece now counts as a block that was never put.
@@ -32,6 +44,7 @@ Marks mend both. An old row with no first piece now counts as a block that was n
 ## Tests
 
 `TestOnlyAReadOfLostBlocksFails` and `TestAStagedBlockThatWasLostIsNeverReadAsAnother` try both kinds of row. `TestARestoredBlobThatLacksBytesCanBeUploadedAgainInBlocks` goes through a backup.
+`TestAGapFromAnEarlierRestoreFailsOnlyItsReads` loses each of the 31 sets of five blocks, and then takes a snapshot, renames the blob, and commits its list. `TestAMissingSegmentIsNeverTakenForZeros` compares each byte's read in the blob and in its copies.
 
 ## Cost
 

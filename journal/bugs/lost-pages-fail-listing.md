@@ -12,7 +12,7 @@ All three gathered the blob's pieces as a read does, which fails if any are miss
 
 Get Page Ranges lists lost pages as written, so a client can find the sound ones, and takes no lost one for zeros.
 
-The other two still fail and change nothing, as `docs/reference/backups.md` now says. A restore drops the IDs of lost blocks with their pieces, so any list would be wrong. A snapshot would be a copy that lacks bytes.
+The other two were left failing, since a restore dropped the IDs of lost blocks with their pieces. They were [mended later](lost-bytes-refuse-upload.md).
 
 ## Tests
 

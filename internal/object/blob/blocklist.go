@@ -60,7 +60,10 @@ func putBlockList(b *rows, a *putBlockListArgs) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	return b.commitBlocks(old, a, slices.DeleteFunc(committed, block.hasUnknownEnd), staged)
+	if !b.layouts.mayStoreGaps() {
+		committed = slices.DeleteFunc(committed, block.hasUnknownEnd)
+	}
+	return b.commitBlocks(old, a, committed, staged)
 }
 
 func (b *rows) commitBlocks(old *head, a *putBlockListArgs, committed, staged []block) (Receipt, error) {
@@ -209,7 +212,7 @@ func blockList(b *rows, a *blockListArgs) (BlockList, error) {
 		return BlockList{}, err
 	}
 	committed, staged, err := b.blocks(h, s, a.which)
-	if slices.ContainsFunc(committed, block.hasUnknownEnd) { // Any list would be wrong.
+	if !b.layouts.mayStoreGaps() && slices.ContainsFunc(committed, block.hasUnknownEnd) { // The list could not be committed.
 		return BlockList{}, errIncomplete
 	}
 	return BlockList{p.Modified, p.Size, describeBlocks(committed), describeBlocks(staged)}, err

@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -138,8 +139,17 @@ func (b *rows) committedBlocks(h *head) ([]block, error) {
 	if err == nil && reached < h.Size {
 		return nil, errTooFragmented
 	}
-	return blocksOf(withGapsAsLost(pieces, 0, h.Size)), err
+	blocks := blocksOf(withGapsAsLost(pieces, 0, h.Size))
+	for _, k := range blocks {
+		if first := &k[0]; k.hasUnknownEnd() && !bytes.HasPrefix(first.blockID, []byte(standInPrefix)) {
+			first.blockID, first.sum = fmt.Appendf(nil, "%s%016x-%016x", standInPrefix, int64(h.born), first.Offset), 0
+		}
+	}
+	return blocks, err
 }
+
+// standInPrefix begins the ID of a block that has an unknown end. Under its own ID, a list could take it for more or less than its client had put.
+const standInPrefix = "lost-"
 
 // block is the pieces of one block, of which the first has its ID.
 type block []Piece

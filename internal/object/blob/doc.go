@@ -39,5 +39,5 @@
 //  11. A command that creates, replaces or deletes a blob calls announce, so that its event commits with it.
 //  12. In a container that has a tag index, a blob gains a tag only while that has an entry. See tagGuard.
 //  13. Nothing of a blob expires while a restore may still write its rows.
-//  14. Only a page blob has gaps. Any other, or a missing last segment, is an error.
+//  14. Only a page blob's gaps are zeros. Any other stands for lost bytes, and a missing last segment is an error.
 package blob

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"strake/internal/format"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 )
@@ -112,13 +113,19 @@ func (b *layouts) eachSegment(l *layout, from, to int64, visit func(bound int64,
 // that would take many more than limit pieces. Some may stand for bytes that are lost.
 func (b *layouts) somePieces(h *head, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
 	pieces, reached, err = b.storedPieces(h, from, to, limit)
-	if err == nil && h.Type != PageBlob && lengthOf(pieces) < min(reached, h.Size)-from {
-		err = errIncomplete
+	end := min(reached, h.Size)
+	if err != nil || h.Type == PageBlob || lengthOf(pieces) >= end-from {
+		return pieces, reached, err
+	} else if !b.mayStoreGaps() {
+		return nil, 0, errIncomplete
 	}
-	return pieces, reached, err
+	return withGapsAsLost(pieces, from, end), reached, nil
 }
 
-// storedPieces is somePieces for a caller that passes none on, and so can bear gaps.
+// mayStoreGaps reports whether the mark of a gap may be copied to a row. Release 0.8.0 would list the blocks around it wrongly.
+func (b *layouts) mayStoreGaps() bool { return b.tx.Format().AtLeast(format.V9) }
+
+// storedPieces is somePieces with any gaps left as they are.
 func (b *layouts) storedPieces(h *head, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
 	var noRoom error
 	err = b.eachSegment(&h.layout, from, to, func(bound int64, segment []Piece) bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -46,6 +47,26 @@ func TestAMissingSegmentIsNeverTakenForZeros(t *testing.T) {
 			}
 		}
 		f.loseSegment(tc.lost)
+		if tc.lost >= 0 { // From format 9 the gap is carried as lost bytes.
+			moved, source := must.Get(f.ref.Movable(t.Context(), MoveOptions{})), f.ref
+			taken := must.Get(source.Snapshot(t.Context(), nil, Conditions{}))
+			renamed := Ref{Container: source.Container, Name: "renamed"}
+			f.ok(renamed.Receive(t.Context(), moved, Conditions{}))
+			for at := range int64(pieces) {
+				_, want := source.Read(t.Context(), 0, Range{at, at + 1}, Conditions{})
+				_, inSnapshot := source.Read(t.Context(), taken.Snapshot, Range{at, at + 1}, Conditions{})
+				_, inRenamed := renamed.Read(t.Context(), 0, Range{at, at + 1}, Conditions{})
+				if rpc.CodeOf(inSnapshot) != rpc.CodeOf(want) || rpc.CodeOf(inRenamed) != rpc.CodeOf(want) {
+					t.Fatalf("without %s, byte %d gives %v, but %v in a snapshot and %v after a rename", name, at, want, inSnapshot, inRenamed)
+				}
+			}
+			if _, err := source.Read(t.Context(), 0, Range{}, Conditions{}); rpc.CodeOf(err) != rpc.Corrupt {
+				t.Errorf("without %s, a read gives %v", name, err)
+			}
+			f.ok(nil, renamed.Delete(t.Context(), &Deletion{}))
+			f.ok(nil, source.Delete(t.Context(), &Deletion{Sweep: OnlySnapshots}))
+			f.store.Format = format.NewGate(format.V8)
+		}
 		_, readErr := f.ref.Read(t.Context(), 0, Range{}, Conditions{})
 		_, moveErr := f.ref.Movable(t.Context(), MoveOptions{})
 		_, snapshotErr := f.ref.Snapshot(t.Context(), nil, Conditions{})

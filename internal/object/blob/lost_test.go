@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -75,8 +76,9 @@ func TestOnlyAReadOfLostBlocksFails(t *testing.T) {
 				f.stage("abc")
 				must.Succeed(t, f.commit("abc"))
 				f.lose(lost, marks)
+				f.store.Format = format.NewGate(format.V8) // The next test has gaps at format 9.
 				taken, err := f.ref.Snapshot(t.Context(), nil, Conditions{})
-				if marks != (err == nil) { // A gap cannot be told from a row that is missing.
+				if marks != (err == nil) {
 					t.Fatalf("a snapshot gives %v", err)
 				}
 				f.expectBlocks(0, damaged)
@@ -102,6 +104,66 @@ func TestOnlyAReadOfLostBlocksFails(t *testing.T) {
 					f.expectBlocks(taken.Snapshot, damaged)
 				}
 			})
+		}
+	}
+}
+
+// blockIDs requires that the committed blocks cover a size, and that no ID is repeated.
+func (f *fixture) blockIDs(snapshot Ticks, size int64) (choices []BlockChoice) {
+	f.Helper()
+	seen := map[string]bool{}
+	for _, k := range must.Get(f.ref.BlockList(f.Context(), snapshot, Committed, Conditions{})).Committed {
+		if id, ok := ParseBlockID(FormatBlockID(k.ID)); !ok || seen[string(id)] {
+			f.Fatalf("a block has the ID %q", k.ID)
+		}
+		choices, seen[string(k.ID)], size = append(choices, BlockChoice{k.ID, Latest}), true, size-k.Size
+	}
+	if size != 0 {
+		f.Fatalf("the list lacks %d bytes", size)
+	}
+	return choices
+}
+
+func TestAGapFromAnEarlierRestoreFailsOnlyItsReads(t *testing.T) {
+	const whole = "abcde"
+	for lost := 1; lost < 1<<len(whole); lost++ { // Every set of blocks.
+		f, damaged := newFixture(t), []byte(whole)
+		f.stage(whole)
+		must.Succeed(t, f.commit(whole))
+		for i := len(whole) - 1; i >= 0; i-- {
+			if lost>>i&1 != 0 {
+				f.lose(i, false)
+				damaged[i] = '?'
+			}
+		}
+		moved := must.Get(f.ref.Movable(t.Context(), MoveOptions{}))
+		taken := must.Get(f.ref.Snapshot(t.Context(), nil, Conditions{})).Snapshot
+		f.expectBlocks(taken, string(damaged))
+		f.blockIDs(taken, int64(len(whole))*lostBlockBytes)
+
+		for _, name := range []string{f.ref.Name, "renamed"} {
+			if name != f.ref.Name {
+				f.ref.Name = name
+				f.ok(f.ref.Receive(t.Context(), moved, Conditions{}))
+			}
+			choices := f.blockIDs(0, int64(len(whole))*lostBlockBytes)
+			for i, letter := range damaged { // Nothing says where the block before a gap ends.
+				if letter == '?' || i+1 < len(damaged) && damaged[i+1] == '?' {
+					if err := f.commit(whole[i : i+1]); !errors.Is(err, errBlockList) {
+						t.Fatalf("block %d of %s gives %v", i, damaged, err)
+					}
+				}
+			}
+			// A client that adds to the list keeps every byte in its place, and can use its list again.
+			f.stage("z")
+			for range 2 {
+				f.ok(f.ref.PutBlockList(t.Context(), append([]BlockChoice{{[]byte("z"), Latest}}, choices...), Attributes{}, Conditions{}))
+				f.expectBlocks(0, "z"+string(damaged))
+				f.blockIDs(0, int64(len(whole)+1)*lostBlockBytes)
+			}
+			f.stage(whole)
+			must.Succeed(t, f.commit(whole))
+			f.expectBlocks(0, whole)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (p Piece) hasSpan() bool { return len(p.Inline) == 0 && !p.cleared }
 // The Skip of a piece that stands for lost bytes.
 const (
 	lostBytes  = 1
-	lostBlocks = 2 // The IDs of any blocks that began among them are lost too. A row has a gap in its place.
+	lostBlocks = 2 // The IDs of any blocks that began among them are lost too. It is read from a gap, and stored only from format 9.
 )
 
 // asLost returns what stands for bytes that a backup lacked.
