@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -106,6 +107,19 @@ func (l *Leader) Call(ctx context.Context, method rpc.Method, head, body []byte)
 			return nil, rpc.Errorf(rpc.Unreachable, "%s: no coordinator leads; is a majority of them running?", method.Name)
 		}
 	}
+}
+
+// find searches until it has seen the given term or a later one. It reports false if ctx ends first.
+func (l *Leader) find(ctx context.Context, term Epoch) bool {
+	for ctx.Err() == nil {
+		known := l.sighting()
+		if known.epoch >= term {
+			return true
+		}
+		l.search(searchInterval)
+		wait.Within(ctx, known.ctx.Done(), searchInterval)
+	}
+	return false
 }
 
 func (l *Leader) sighting() *sighting {

@@ -18,7 +18,7 @@ const (
 )
 
 // Pacer times a node's heartbeats to one manager. Each heartbeat says how late the next may be,
-// so the manager's timeouts stay short for a node that is in use. Only Wake may be called concurrently.
+// so the manager's timeouts stay short for a node that is in use. Only Wake and Greet may be called concurrently.
 type Pacer struct {
 	interval time.Duration
 	leader   *Leader // Nil if the heartbeats go through something else.
@@ -28,11 +28,12 @@ type Pacer struct {
 	changed <-chan struct{}
 	resting atomic.Bool
 	woken   wait.Signal
+	greeted wait.Signal
 }
 
 // NewPacer takes the interval of a node that is in use.
 func NewPacer(interval time.Duration, leader rpc.Caller) *Pacer {
-	p := &Pacer{interval: interval, eventAt: time.Now(), woken: wait.NewSignal()}
+	p := &Pacer{interval: interval, eventAt: time.Now(), woken: wait.NewSignal(), greeted: wait.NewSignal()}
 	if l, ok := leader.(*Leader); ok {
 		p.leader = l
 		l.hasHeartbeats.Store(true)
@@ -63,13 +64,15 @@ func (p *Pacer) Wait(ctx context.Context, answerIsCalm bool) bool {
 		p.eventAt = time.Now()
 	}
 	if !answerIsCalm || !p.resting.Load() {
-		return wait.Sleep(ctx, p.interval-time.Since(p.sentAt)) == nil && ctx.Err() == nil
+		wait.Within(ctx, p.greeted, p.interval-time.Since(p.sentAt))
+		return ctx.Err() == nil
 	}
 	timer := time.NewTimer(min(wait.UntilTick(RestingHeartbeatInterval), RestingHeartbeatInterval-time.Since(p.sentAt)))
 	defer timer.Stop()
 	select {
 	case <-timer.C:
 	case <-p.changed:
+	case <-p.greeted:
 	case <-p.woken:
 		p.eventAt = time.Now()
 	case <-ctx.Done():
@@ -81,5 +84,14 @@ func (p *Pacer) Wait(ctx context.Context, answerIsCalm bool) bool {
 func (p *Pacer) Wake() {
 	if p != nil && p.resting.Load() {
 		p.woken.Notify()
+	}
+}
+
+// Greet is for a node that has had an order from a new term. It looks for that term's leader, and then makes the next heartbeat due.
+func (p *Pacer) Greet(ctx context.Context, term Epoch) {
+	ctx, cancel := context.WithTimeout(ctx, RestingHeartbeatInterval) // By then a heartbeat has looked for itself.
+	defer cancel()
+	if p.leader == nil || p.leader.find(ctx, term) {
+		p.greeted.Notify()
 	}
 }

@@ -62,3 +62,20 @@ func TestLoadOrANewLeaderEndsARestAtOnce(t *testing.T) {
 		time.Sleep(time.Minute) // Lets the probes end.
 	})
 }
+
+func TestANewTermsOrderMakesAHeartbeatDueOnceItsLeaderIsFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		var state coordinatortest.Memory
+		term := state.Begin(t.Context())
+		coordinator.Announce(network.Endpoint(t, "leading"), term)
+		leader := coordinator.NewLeader(network.Endpoint(t, "node"), []string{"leading"})
+		p, began := coordinator.NewPacer(heartbeatInterval, leader), time.Now()
+		p.Promise(false)
+		go p.Greet(t.Context(), term.Epoch())
+		if p.Wait(t.Context(), false); time.Since(began) >= heartbeatInterval || leader.Addr() != "leading" {
+			t.Errorf("a heartbeat was due after %v, and would go to %q", time.Since(began), leader.Addr())
+		}
+		time.Sleep(time.Minute) // Lets the probes end.
+	})
+}

@@ -88,6 +88,10 @@ type Standby struct {
 	// Pulse, if it is set, is called again and again once Lead has succeeded. It returns when the managers
 	// have shown that they are at work, or the term has ended. If it hangs, the term is ended.
 	Pulse func()
+
+	// Settle, if it is set, is called when the leader means to resign. Until ctx ends the managers stop
+	// nothing that serves clients. It returns once all that they had stopped serves again, or ctx ends.
+	Settle func(ctx context.Context)
 }
 
 // Apply gives an op to each of the Followers.

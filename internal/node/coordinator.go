@@ -53,7 +53,8 @@ func (p *process) addCoordinator() error {
 		migration := migrations.Standby(streamStandby)
 		var decision account.Decision
 		var pulse func()
-		return coordinator.Standby{Pulse: func() { pulse() }, Followers: []coordinator.Follower{migration, rangeStandby, register, &decision, nodeRecords, notebook}, Lead: func(term coordinator.Term) error {
+		followers := []coordinator.Follower{migration, rangeStandby, register, &decision, nodeRecords, notebook}
+		return coordinator.Standby{Pulse: func() { pulse() }, Settle: ranges.Settle, Followers: followers, Lead: func(term coordinator.Term) error {
 			detector.Start(term)
 			migration.Lead(term)
 			streamManager, err := streamStandby.Lead(term)

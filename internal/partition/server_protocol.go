@@ -141,6 +141,10 @@ var (
 	// assignment. It is nil if the owner has made it. It is no Release if the flush was too slow, even though the order asked for one.
 	Yield = rpc.Procedure[Order, *stream.CommitRequest]{ID: 0x041b, Name: "range.yield"}
 
+	// ListRanges is a new manager's first order to each owner, from format 9. The server refuses earlier managers
+	// from then on, sends a heartbeat as soon as it has found this one, and lists what it serves or is opening.
+	ListRanges = rpc.Procedure[coordinator.Epoch, []Assignment]{ID: 0x041d, Name: "range.list"}
+
 	// Middle returns a boundary near the middle of a range's rows, strictly inside
 	// its bounds. It fails with Invalid if the range has no such partition key.
 	Middle = rpc.Procedure[Order, []byte]{ID: 0x0413, Name: "range.middle"}

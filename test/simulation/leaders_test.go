@@ -23,6 +23,7 @@ type leaders struct {
 	elections int
 	processes [3]context.CancelFunc // Each ends the latest process at one address.
 	ranges    atomic.Pointer[rangemanager.Manager]
+	service   atomic.Pointer[rangemanager.Service]
 	syncDelay atomic.Int64 // The most that a slow store adds to each leg of a sync.
 	diskDelay atomic.Int64 // What slow disks add to a sync that has something to commit.
 
@@ -60,7 +61,8 @@ func (c *cluster) elect(lastLingers time.Duration) {
 	detector := health.NewDetector(endpoint, log)
 	detector.Start(term)
 	streamStandby := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Health: detector, Log: log}).Standby()
-	rangeStandby := rangemanager.NewService(rangemanager.Config{Endpoint: endpoint, Format: endpoint.Format(), Health: detector, WallClock: c.hosts[l.addr()].wallClock, Log: log}).Standby()
+	service := rangemanager.NewService(rangemanager.Config{Endpoint: endpoint, Format: endpoint.Format(), Health: detector, WallClock: c.hosts[l.addr()].wallClock, Log: log})
+	rangeStandby := service.Standby()
 	var streams *streammanager.Manager
 	var ranges *rangemanager.Manager
 	err := l.store.Load(streamStandby, rangeStandby)
@@ -76,6 +78,7 @@ func (c *cluster) elect(lastLingers time.Duration) {
 	}
 	term.started.Store(true)
 	l.ranges.Store(ranges)
+	l.service.Store(service)
 	coordinator.Announce(endpoint, term)
 	c.count("terms", 1)
 }

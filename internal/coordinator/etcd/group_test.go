@@ -30,6 +30,7 @@ type group struct {
 	stops      []func()
 	runs       []*Coordinator
 	latest     atomic.Pointer[leaderState]
+	settle     atomic.Pointer[func(context.Context)]
 	faults     [5]struct{ cannotLoad, cannotLead, diskHangs, diskIsSlow, startHangs, managersHang, hindered atomic.Bool }
 
 	memories [5]memory
@@ -79,6 +80,10 @@ func (g *group) newStandby(i int) coordinator.Standby {
 		}
 		g.latest.Store(&leaderState{t.(*term), r})
 		return nil
+	}, Settle: func(ctx context.Context) {
+		if settle := g.settle.Load(); settle != nil {
+			(*settle)(ctx)
+		}
 	}, Pulse: func() {
 		for g.faults[i].managersHang.Load() && wait.Sleep(g.t.Context(), 10*time.Millisecond) == nil {
 		}

@@ -16,6 +16,9 @@ const (
 	successorTimeout = 250 * time.Millisecond
 	handOverTimeout  = time.Second
 
+	// settleTimeout is how long a leader that means to resign waits for the changes that have stopped their ranges.
+	settleTimeout = time.Second
+
 	// abstainFor gives the other members time for two rounds of an election.
 	abstainFor = 4 * electionTicks * heartbeatInterval
 
@@ -39,15 +42,37 @@ func (c *Coordinator) giveWay(ctx context.Context, m *member) bool {
 // the log. A dispensable member then falls silent, so that the others hold an election which it cannot win.
 func (c *Coordinator) resign(ctx context.Context, m *member, successor int, reason string, dispensable bool) bool {
 	c.config.Log.Warn("giving up the lead", "reason", reason)
+	resigning, resume := context.WithCancel(ctx)
+	defer resume() // Only after the term has ended, or the managers would stop a range in its last moment.
+	c.settle(resigning, m)
 	c.handOver(ctx, m, successor)
-	if !m.leads() || !dispensable {
-		return !m.leads()
+	if m.leads() && !dispensable {
+		return false
 	}
 	c.leading().end(errors.New(reason))
-	m.server.PauseSending()
-	defer m.server.ResumeSending()
-	_ = wait.Sleep(ctx, abstainFor)
+	if m.leads() {
+		m.server.PauseSending()
+		defer m.server.ResumeSending()
+		_ = wait.Sleep(ctx, abstainFor)
+	}
 	return true
+}
+
+// settle keeps the managers from stopping a range until ctx ends, and lets them reopen those that they have stopped.
+// A member whose own disk or managers are at fault does not wait for that, since its successor will do it sooner.
+func (c *Coordinator) settle(ctx context.Context, m *member) {
+	t := c.leading()
+	if t == nil || t.settle == nil {
+		return
+	}
+	settled := make(chan struct{})
+	go func() {
+		defer close(settled)
+		t.settle(ctx)
+	}()
+	if c.localTrouble(m) == "" {
+		wait.Within(ctx, settled, settleTimeout)
+	}
 }
 
 // handOver offers the Raft leadership to a member, and reports whether that took it.

@@ -134,6 +134,7 @@ func (c *Coordinator) startManagers(t *term) {
 	}
 	if err == nil {
 		c.startFailure.Store(nil)
+		t.settle = standby.Settle
 		if standby.Pulse != nil {
 			go c.watchManagers(t, standby.Pulse)
 		}

@@ -44,6 +44,7 @@ type term struct {
 	cancel      context.CancelCauseFunc
 	wake        wait.Signal
 	snapshotDue wait.Signal
+	settle      func(context.Context) // As in coordinator.Standby.
 
 	mu          sync.Mutex
 	guard       guard // As this term last wrote it.

@@ -62,7 +62,7 @@ func (m *Manager) launch(run []*entry, successors []stream.Successor, predecesso
 		ctx, interrupt := context.WithCancelCause(m.term.Context())
 		r.interrupt, r.lost, r.incarnation, r.assignedAt = interrupt, "", r.owner.incarnation, now
 		r.state, r.since, r.replay = partition.Opening, now, replayProgress{awaitsOrder: true}
-		r.isHurried, r.queue, r.usual = false, balancer.Queue{}, throughput{}
+		r.unlisted, r.isHurried, r.queue, r.usual = false, false, balancer.Queue{}, throughput{}
 		request := partition.OpenRequest{
 			Manager: m.term.Epoch(), ProcessIncarnation: r.incarnation, Range: r.Range, SkipGap: r.skipGap, LeastVersion: m.least, Predecessor: predecessor,
 		}

@@ -74,6 +74,7 @@ type cluster struct {
 
 	sealsLog         bool // The next yield does not flush.
 	releasesProgress bool // Closing ranges report progress.
+	listsRanges      bool // Servers answer ListRanges. Otherwise a new manager has only their heartbeats to go by.
 }
 
 func simulate(t *testing.T, servers int, test func(c *cluster)) {
@@ -320,6 +321,7 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 		c.with(func() { s.stoodBy = append(s.stoodBy, request.Range.Assignment()) })
 		return rpc.None{}, nil
 	})
+	partition.ListRanges.Serve(endpoint, s.listRanges)
 	partition.Checkpoint.Serve(endpoint, s.checkpoint)
 	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*stream.CommitRequest, error) {
 		_, err := s.release(ctx, order)

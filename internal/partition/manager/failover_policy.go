@@ -65,6 +65,21 @@ func (p *failoverPolicy) choose(conditions clusterConditions) (indexes []int, re
 	return indexes, reasons
 }
 
+// needingNoOtherServer keeps the ranges that their owners have left unlisted and can open again.
+func (p *failoverPolicy) needingNoOtherServer(indexes []int, reasons []failoverReason, c clusterConditions) (kept []int, why []failoverReason) {
+	for i, index := range indexes {
+		if r := p.ranges.all[index]; c.writable && r.unlisted && p.returnsToOwner(r, reasons[i]) {
+			kept, why = append(kept, index), append(why, reasons[i])
+		}
+	}
+	return kept, why
+}
+
+// returnsToOwner is for a range that its owner has merely let go of. After a restart of everything, this brings back the old balance.
+func (p *failoverPolicy) returnsToOwner(r *entry, reason failoverReason) bool {
+	return reason.isLetGo() && p.servers.isAvailable(r.owner) && r.failures == 0
+}
+
 func (r *entry) retryDelay(c clusterConditions) time.Duration {
 	switch {
 	case r.lost == "":

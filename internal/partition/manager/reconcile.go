@@ -19,7 +19,10 @@ func (m *Manager) reconcile(now time.Time) {
 		return
 	}
 	indexes, reasons := m.failover.choose(conditions)
-	if len(indexes) > 0 && !m.awaitsServers(conditions) {
+	if len(indexes) > 0 && m.awaitsServers(conditions) {
+		indexes, reasons = m.failover.needingNoOtherServer(indexes, reasons, conditions)
+	}
+	if len(indexes) > 0 {
 		m.failOver(indexes, reasons, now)
 	}
 	m.moveFromSlowOwners(conditions)
@@ -56,10 +59,10 @@ func (m *Manager) failOver(indexes []int, reasons []failoverReason, now time.Tim
 	for i, index := range indexes {
 		r := m.ranges.all[index]
 		from, to := r.owner, cmp.Or(r.successorAmong(candidates, now), m.failover.holderOf(r, now), candidates[chosen[i]])
-		if reasons[i] == ownerRestarted || reasons[i] == notReported {
-			if m.servers.isAvailable(from) && r.failures == 0 {
-				to = from // After a restart of everything, this brings back the old balance.
-			}
+		if m.failover.returnsToOwner(r, reasons[i]) {
+			to = from
+		}
+		if reasons[i].isLetGo() {
 			r.failures++
 		}
 		if reasons[i] == ownerDown {

@@ -13,6 +13,7 @@ import (
 func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Open.Serve(endpoint, s.open)
 	partition.StandBy.Serve(endpoint, s.standBy)
+	partition.ListRanges.Serve(endpoint, s.listRanges)
 	partition.Checkpoint.Serve(endpoint, func(ctx context.Context, order partition.Order) (rpc.None, error) {
 		prepare := func(r *Range, ctx context.Context) (rpc.None, error) { return rpc.None{}, r.prepareToYield(ctx, order) }
 		return onRangeForManager(s, prepare)(ctx, order)
@@ -64,6 +65,21 @@ func (s *Server) open(ctx context.Context, request partition.OpenRequest) (rpc.N
 		err = r.life.awaitOpen(ctx)
 	}
 	return rpc.None{}, err
+}
+
+// listRanges leaves out a range that is closing. That never serves again, and only the
+// manager that asked for it could have committed what it hands back.
+func (s *Server) listRanges(_ context.Context, manager coordinator.Epoch) (held []partition.Assignment, err error) {
+	if err := s.checkManager(manager); err != nil {
+		return nil, err
+	}
+	go s.pacer.Greet(s.ctx, manager)
+	for _, r := range s.allRanges() {
+		if r.life.state() != partition.Closing {
+			held = append(held, r.assignment)
+		}
+	}
+	return held, nil
 }
 
 // onRange serves a procedure with a method of the range that it names, once that is open.
