@@ -90,3 +90,8 @@ Scans allocate nothing for each row, and were left alone.
 4. Name the router's call and the key's credential with `Stay.Uses`. Both still miss after a suspension.
 5. A request is still three objects: the exchange and the call, which are pooled, and the `State`, which may outlive them. Joining the first two would save only a pool's 0.1%, so we did not.
 6. Compare the two prefetch instructions on 32 cores, and write one for arm64. Longer passes on a lone loop were not tried.
+
+## Attempts to break it
+
+A second reader went through 5c5106f7, 9d3924f8 and 085b8a00, and looked for a reader or a request with two owners, a lost wake of a socket, and memory that is lent without a bound. None was found, and no changed test was weaker.
+All of [the runs under faults](pipeline.md#attempts-to-break-it) had these changes, and passed. The recorder's clients pipeline their requests, hang up early and check that each answer is its request's. One of its runs used TLS.

@@ -135,3 +135,29 @@ Each list is in order. The first item of each can start at once, and they share 
 The simulation sends half of its commands from a coroutine and half from a goroutine, so both ways of waiting meet every fault. There is no fallback to force, since a request that has waited for long only leaves the loops.
 `TestAConnectionIsNotWokenAfterItsRequestHasBeenAnswered` and `TestEachRequestThatIsNotAnsweredEndsAtItsOwnDeadline` cover the call and the sweep, and three new mutations break the rounds and the sweep.
 `TestASurgeThroughAHundredRoutersCausesNoFailover` holds rule 21 against any future loan. It had existed only for format 6.
+
+## Attempts to break it
+
+A second reader went through these changes and the tests that they touched, and found no replacement that was weaker. Two things came of it.
+
+- **A wake could be lost,** so that a request slept through its deadline: [sweep-wakes-in-vain](bugs/sweep-wakes-in-vain.md). No run below showed it.
+- **No test of the owner held a read to its one full reading of the clocks.** With a glance in its place, the whole package passed. `TestAReadAfterAStepOfTheWallClockOvertakesNoPendingWrite` now fails then.
+  Two mutations put a glance in the place of the read's reading and of the write's.
+
+These runs used real processes on eight cores, beside other work that kept the machine's load at 28 to 140. Each ran once, and every check passed.
+`strake chaos` had four racks, and `depots` with a hot key at 600 requests/s beside it, which got no wrong answer. The independent recorder shares no code with Strake, and had five racks.
+
+| commit | run | seed | seconds | faults | longest gap, s |
+| --- | --- | --- | --- | --- | --- |
+| a1d622fa | chaos | 940401 | 60 | a lost rack, a one-way cut, a clock's jump and three faults of disks | 0.8 |
+| a1d622fa | recorder | 940402 | 70 | 8 stalls, of owners among others | 3.8 |
+| a1d622fa | recorder | 940403 | 60 | 39 stalls, 23 kills and 10 cuts, overlapping | not counted |
+| 5bfb9469 | chaos | 940404 | 60 | a pause, a cut, a clock's jump, a kill of every node, and overlapping faults | 1.7 |
+| 5bfb9469 | recorder, with TLS | 940405 | 50 | three wrong clocks, a stall, a kill, and a kill of every node | 1.5 |
+| 5bfb9469 | recorder | 940406 | 50 | three bad links and two kills | 3.2 |
+| 4d76715b | chaos | 940407 | 60 | an empty disk, an old one, a failed sync and small packets | 0.2 |
+| 4d76715b | recorder | 940408 | 50 | two kills, a cut, and a kill of every node | 1.3 |
+| 4d76715b | chaos | 940409 | 50 | flipped bits, misplaced pages, a torn tail and a full disk | 0.3 |
+
+The run of 940404 allowed gaps of 30 s. The `depots` beside it saw one of 10.2 s, which we did not trace. Every node was dead for about 7 s of that run, which is the likely cause.
+The reproductions of a delete that failed, a read of a lapsed lease and a late stamp pass. Machines that pause with their clocks were tried only in the simulation and the owner's tests.
