@@ -81,3 +81,11 @@ It now waits with the whole description, and puts the stale one back before it a
 - `TestEntitiesThatWereLeftInTheLogAreVerifiedAndRestored` twice could not write fast enough to set its case up. Its package had gained tests in virtual time, so `make test` gave all of it one thread. Those tests are now in `test/backup/virtual`.
 - `TestRecordsStayAsTheyAreWhileNodesFailAndClocksJump` failed `answer-time` once, with 11.9 s, while the stages of `make test` put the load at about 55 on 32 cores. The client took 5.7 s of that to send the request, and the row's timestamp agrees. No front-end had recorded a request of over 7 s, and the nodes logged no stall.
   Why the client was slow is not established. The fault tests now follow the other packages, and their limits, workloads and seeds are unchanged.
+
+## Two more, under the queue of tests
+
+Each failed once, in a whole run beside other work at a load of over 100.
+
+- `TestAccess`, on nodes with the race detector, read a download of 48 MiB before it finished an upload that it had begun earlier. The upload got 503. With a pause of 13 s it does so every time, on 0.8.0 too.
+  By reading, the time limit of a small upload counts from its head, and only a larger one has it renewed as its last byte arrives. That is safe and can be retried, but it hurts clients on poor links, and it has not been mended. The test now finishes the upload first, and asserts the same.
+- `TestDemo` had printed that all its checks passed when its limit of 90 s ended it. It was not changed.

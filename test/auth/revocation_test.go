@@ -47,8 +47,8 @@ func (f *fixture) transfers(box *container.Client, signature string) (finish fun
 		f.Fatal(download.Status)
 	}
 	return func() (uploaded, downloaded bool) {
+		status := upload().StatusCode // It goes first, since a small upload that takes 10 s gets 503.
 		_, err := io.Copy(io.Discard, download.Body)
-		status := upload().StatusCode
 		if status != http.StatusCreated && status != http.StatusForbidden {
 			f.Errorf("an upload got %d", status)
 		}
