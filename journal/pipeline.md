@@ -80,6 +80,27 @@ On 32 cores they ran by turns, for 15 s each, and the host disturbed them too mu
 The servers' time over the generator's, which the host disturbs less, went from 3.91, 3.76 and 3.79 to 3.58, 3.62 and 3.55. For one queue it went from 2.90, 2.78 and 2.80 to 2.60, 2.66 and 2.68.
 No answer was wrong. A light tenant beside a heavy one was not timed. Its tests in virtual time pass, and the fair queues are unchanged.
 
+## Together with the front-end's and the log's changes
+
+62667b02 also has [the front-end's changes](front-end-path.md), [shorter rounds](short-rounds.md), [gets from the node's own replica](own-replica.md) and [segments freed in steps](freeing-segments.md). It ran by turns with 82e5cbd1 on 32 quiet cores, under its own generator, since that of 0.8.0 refuses a cluster of format 9.
+[The manual](../docs/performance.md#the-main-job) has the method. No request failed, and no answer was wrong.
+
+| three runs each | 82e5cbd1 | 62667b02 |
+| --- | --- | --- |
+| saturated: thousands a second | 95, 112, 117 | 125, 126, 138 |
+| its µs a request | 198, 165, 160 | 144, 148, 134 |
+| that over the generator's | 4.16, 3.75, 3.75 | 3.44, 3.42, 3.42 |
+| 30,000/s: a row write's median, ms | 4.86, 4.35, 3.97 | 3.20, 3.39, 3.14 |
+| its µs a request, over the generator's | 6.12, 6.32, 6.17 | 6.25, 6.33, 6.22 |
+| 90,000/s with the hot depot for 60 s: row writes' p99, ms | 819, 705, 34 | 30, 32, 41 |
+| its gap, ms | 3,342, 3,539, 104 | 160, 115, 344 |
+| its µs a request | 196, 186, 187 | 166, 173, 180 |
+
+So a saturated request is 9 to 13% cheaper, by the two medians. At 30,000/s the ratio to the generator shows no gain, perhaps because shorter rounds spend it. Neither build holds the targets at 90,000/s.
+0.8.0 fell behind in two runs at that rate, with about 200,000 retries each, and the new build in none. Three runs do not show that this is cured. The second of those two had little stolen time, so the host does not explain it.
+
+`depots` also ran for 30 s at 15,000/s on five nodes of 62667b02, with the hot depot, while the owner of seven ranges was killed. Its gap was 109 ms, and no request failed or was wrong. That is one run.
+
 ## What failed
 
 **We guessed that the prototypes' gain came from not waiting.** Both took requests out of the windows, which might have made batches larger. So we let everything fit a window, the owner's budget, and the processors' share, by three switches that kept all the accounting.

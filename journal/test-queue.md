@@ -41,6 +41,9 @@ The runner's `-list` had the same 2,886, and one more: `TestBug` also runs with 
 
 ## Results
 
+On 32 cores that did nothing else, with Go's cache warm, all of CI took 12 min 33 s at 62667b02, and its 2,940 tests passed. Two earlier runs shared the machine with other work: one took 24 min 40 s with a budget of 16 cores, and one 15 min 52 s with 32.
+Each of those failed [one test](bugs/unsteady-tests.md#two-more-under-the-queue-of-tests).
+
 `make test` at ca4d51e5 took 23 minutes with a budget of 18 cores, on a machine with that load, as a user who is not root. Twelve of 2,828 tests failed, and no fault test was among them.
 Eleven runs failed because of changes that had been merged in the hour before, and one because of the runner (below).
 
