@@ -48,6 +48,15 @@ A second rehearsal had the nodes of 0.8.0, and we stopped one generator for 1.5 
 
 **A large cluster has more room.** A rack is 5% of the ranges and of the front-ends, so it touches about a tenth of the requests, and in a phase of 45 s a stop of 4.5 s would delay 1% of them. But the stalled owner of a hot range, and writes whose replicas were in the rack, add to that.
 
+## A roll call
+
+The fifth run was lost because its start had been fixed ahead, and the step arrived after it. The sixth gave 90 s of notice, for most of which 900 cores were idle. Choosing spare generators by hand would have idled them for longer.
+
+So the checker's machine now holds two roll calls in each timed step. At the first, each generator says how near it came to being sick under the reference program, and all machines derive the same choice of spares. The second ends when every machine has prepared, and names a start 2 s later.
+They carry only those figures, and the operator still runs each step everywhere. We first thought of rounding the time up to the next minute, but machines on either side of a boundary would disagree. A blob in the cluster would have served `play`, but not `reference`, which runs before there is one.
+
+Each machine also reads its own nodes' metrics every 2 s. The gap of 6.8 s in row writes would then have shown in one node's stalled writes, switches of logs or waits for admission, or in none of them, which would rule out the write controller.
+
 ## The lab
 
 `per-machine=3` puts three nodes behind one link, and the fault `steal` pauses all the nodes of a machine for twelve times the processor time that they use, in bursts of 50 to 250 ms. A hypervisor steals only from a machine with work, so one that has been emptied looks sound again, as in the large run.
@@ -69,6 +78,5 @@ The last run's times mean little, but its log shows a fault of Strake's: **the h
 - The lab's pauses do not appear in `/proc/stat`, so a node that reports its steal will see only its own lateness there.
 - The lab has no `depots` after a crowd of uploads, which is what left 2,614 ranges, and no resignation at each step of a change.
 - Of the sixth run's causes, the lab has shown only the harm of one stolen machine. The forgiving, the resignation and the needless splits are still to be reproduced, and the gap of 6.8 s in row writes is unexplained.
-- The records count no calls between nodes and no hedges, and take no profiles.
-- The operator chooses the spare generators by hand, from what the step `reference` prints. A generator can still fall sick later.
+- A generator that was sound under the reference program can still fall sick later.
 - The judge's limit on the gap is 5 s, and it only shows the changes to the range map and the cost. The aims are 2 s, 300 changes and 500 µs.

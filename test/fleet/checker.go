@@ -24,30 +24,32 @@ const (
 	forGood       = 24 * time.Hour
 )
 
-// check runs two checkers, if this is the checker's machine. One has ranges of its own, probes every
+// prepareChecks starts two checkers, if this is the checker's machine. One has ranges of its own, probes every
 // other range, and verifies every replica at the end. The other's keys lie among the hot depot's.
-func (m *machine) check(ctx context.Context, r *record) error {
+func (m *machine) prepareChecks(ctx context.Context) (part, error) {
 	if !m.isChecker() {
-		return nil
+		return nil, nil
 	}
 	own, hot := m.checkerOptions("own"), m.checkerOptions("hot")
 	own.Admin, own.Ranges = m.client, checkerRanges
 	if err := m.aimAtHotDepot(&hot); err != nil {
-		return err
+		return nil, err
 	}
 	ownRun, err := chaos.Begin(ctx, own)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hotRun, err := chaos.Begin(ctx, hot)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	err = errors.Join(m.noteFaults(ctx, ownRun.Recorder, hotRun.Recorder), m.sleepUntil(ctx, m.duration))
-	var finishing errgroup.Group
-	finishing.Go(func() (err error) { r.Checks, err = ownRun.Finish(ctx); return err })
-	finishing.Go(func() (err error) { r.HotChecks, err = hotRun.Finish(ctx); return err })
-	return errors.Join(err, finishing.Wait())
+	return func(ctx context.Context, r *record) error {
+		err := errors.Join(m.noteFaults(ctx, ownRun.Recorder, hotRun.Recorder), m.sleepUntil(ctx, m.duration))
+		var finishing errgroup.Group
+		finishing.Go(func() (err error) { r.Checks, err = ownRun.Finish(ctx); return err })
+		finishing.Go(func() (err error) { r.HotChecks, err = hotRun.Finish(ctx); return err })
+		return errors.Join(err, finishing.Wait())
+	}, nil
 }
 
 func (m *machine) checkerOptions(name string) chaos.Options {
@@ -62,7 +64,7 @@ func (m *machine) aimAtHotDepot(o *chaos.Options) (err error) {
 	for _, n := range cluster.With(admin.Frontend) {
 		o.Frontends = append(o.Frontends, load.Frontend{Name: n.ID, ConnectionString: cluster.ConnectionStringVia(n)})
 	}
-	for shard := range m.generators {
+	for shard := range m.generators() {
 		d := bench.SurgingDepot(m.depotsLoad(shard))
 		o.Among = load.Neighbours{
 			Table: d.Table, Container: d.Container, PartitionKeys: d.PartitionKeys, Queues: append(o.Among.Queues, d.Queues...),

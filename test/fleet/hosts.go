@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,15 +19,6 @@ const clientsFile = "clients.json"
 type clientHosts struct {
 	Generators []string `json:"generators"`
 	Checker    string   `json:"checker"`
-}
-
-// without returns the generators that are not spare.
-func (c clientHosts) without(spares []string) ([]string, error) {
-	chosen := slices.DeleteFunc(slices.Clone(c.Generators), func(host string) bool { return slices.Contains(spares, host) })
-	if len(chosen) == 0 || len(chosen)+len(spares) != len(c.Generators) {
-		return nil, fmt.Errorf("-spares must name some of the generators %v, each once, and leave at least one", c.Generators)
-	}
-	return chosen, nil
 }
 
 // divideHosts takes the clients out of a file of hosts. It leaves their lines blank, so that strake init's messages name the right lines.

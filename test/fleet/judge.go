@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"strake/internal/admin"
@@ -27,6 +29,7 @@ type outcome struct {
 	all, sound *bench.Report // The second leaves out the sick generators, and is nil if all were.
 
 	usage         [][]usage // Of each machine that has nodes.
+	metrics       []series  // Of each node.
 	traces        map[string][]traffic.Record
 	stalled, lost []string
 	events        []rangelog.Event
@@ -75,7 +78,7 @@ func (s *settings) gather() (records []record, references []*bench.Report, err e
 	}
 	references = make([]*bench.Report, len(clients.Generators))
 	for i, host := range clients.Generators {
-		if path, found := paths[host+s.referenceSuffix()]; found {
+		if path, found := paths[host+referenceSuffix]; found {
 			err = errors.Join(err, readJSON(path, &references[i]))
 		}
 	}
@@ -94,6 +97,7 @@ func combine(t timetable, records []record, references []*bench.Report) (o outco
 		if len(r.Usage) > int(t.duration/time.Second) {
 			o.usage = append(o.usage, r.Usage)
 		}
+		o.metrics = slices.AppendSeq(o.metrics, maps.Values(r.Metrics))
 		for phase, traces := range r.Traces {
 			o.traces[phase] = append(o.traces[phase], traces...)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"strake/internal/tools/bench"
@@ -139,15 +140,42 @@ func TestTheJudgeRefusesAnotherTimetable(t *testing.T) {
 	}
 }
 
-func TestSparesMustBeGenerators(t *testing.T) {
-	clients := clientHosts{Generators: []string{"a", "b", "c"}}
-	if got := must.Get(clients.without([]string{"b"})); !slices.Equal(got, []string{"a", "c"}) {
-		t.Errorf("got %v", got)
-	}
-	for _, spares := range [][]string{{"x"}, {"a", "a"}, {"a", "b", "c"}} {
-		if _, err := clients.without(spares); err == nil {
-			t.Errorf("%v was accepted", spares)
+func TestTheLeastFitGeneratorsAreSpare(t *testing.T) {
+	hosts, r := []string{"a", "b", "c", "absent", "d"}, roll{Present: map[string]float64{"a": 0.3, "b": 2, "c": 0.1, "d": 0.3, "storage": 0}}
+	for count, want := range map[int]string{1: "c", 2: "a c", 3: "a c d", 4: "a b c d", 5: ""} {
+		if got, err := r.fittest(hosts, count); strings.Join(got, " ") != want || (err != nil) != (want == "") {
+			t.Errorf("%d of them: got %v, %v", count, got, err)
 		}
+	}
+}
+
+func TestARollCallGivesAllOneAnswer(t *testing.T) {
+	for name, tc := range map[string]struct {
+		expected []string
+		lasts    time.Duration
+	}{"all come": {[]string{"a", "b"}, 2 * time.Second}, "one is lost": {[]string{"a", "b", "lost"}, time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			call, answers, began := newRollCall(), make(chan roll), time.Now()
+			for host, after := range map[string]time.Duration{"a": time.Second, "b": 2 * time.Second, "late": time.Hour} {
+				time.AfterFunc(after, func() { answers <- call.attend(presence{Host: host}) })
+			}
+			call.hold(t.Context(), tc.expected, time.Minute)
+			for range 3 {
+				if r := <-answers; len(r.Present) != 2 || r.Start.Sub(began) != tc.lasts+notice {
+					t.Errorf("%s: got %v", name, r)
+				}
+			}
+		})
+	}
+}
+
+func TestAMissedScrapeKeepsTheValues(t *testing.T) {
+	s := series{}
+	for i, text := range []string{"# a 1\na 10\n", "", "a 18\nb{x=\"y z\"} 4e+00\nc_bucket{le=\"1\"} 1\n"} {
+		s.add(i, text)
+	}
+	if got := fmt.Sprint(s, s.rate("a", phase{to: time.Hour})); got != `map[a:[10 10 18] b{x="y z"}:[0 0 4]] 2` {
+		t.Errorf("got %s", got)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/stream"
 	"strake/internal/tools/bench"
+	"strake/internal/wait"
 )
 
 const (
@@ -24,13 +25,13 @@ const (
 func (m *machine) load(shard, shards int) bench.Options {
 	return bench.Options{
 		Seed: m.seed, Shard: shard, Shards: shards, Rates: []int{m.rate}, Clients: secondsInFlight * m.rate / shards, AttemptTimeout: m.attemptTimeout,
-		Progress: os.Stderr, StartAt: m.timetable.start(), Ramp: m.ramp, Warmup: m.warmup, Duration: m.duration,
+		Progress: os.Stderr, Ramp: m.ramp, Warmup: m.warmup, Duration: m.duration,
 	}
 }
 
 // depotsLoad is one generator's share of the main job.
 func (m *machine) depotsLoad(shard int) bench.Options {
-	o := m.load(shard, len(m.generators))
+	o := m.load(shard, m.generators())
 	o.Workload, o.Shape = "depots", bench.Shape{Depots: m.depots}
 	if m.surgeAt > 0 {
 		o.Surge = bench.Surge{Target: "depot", At: m.surgeAt}
@@ -79,28 +80,36 @@ func (m *machine) runOnce(ctx context.Context, act func(context.Context, bench.O
 	return err
 }
 
-// generate offers this machine's share of the load, if it is a generator.
-func (m *machine) generate(ctx context.Context, r *record) (err error) {
-	o := m.depotsLoad(slices.Index(m.generators, m.host))
+// prepareLoad writes this machine's share of the data, if it is one of the generators that the roll call chose.
+func (m *machine) prepareLoad(ctx context.Context, present roll) (part, error) {
+	chosen, err := present.fittest(m.hosts.Generators, m.generators())
+	o := m.depotsLoad(slices.Index(chosen, m.host))
 	if o.Shard < 0 {
-		return nil
+		return nil, err
 	}
 	if err := o.AimAt(m.client); err != nil {
-		return err
+		return nil, err
 	}
-	r.Load, err = m.offer(ctx, o)
-	return err
+	return m.prepareToOffer(ctx, o)
 }
 
-func (m *machine) offer(ctx context.Context, o bench.Options) (*bench.Report, error) {
+func (m *machine) prepareToOffer(ctx context.Context, o bench.Options) (part, error) {
 	o.TuneProcess(0)
 	o.ServerUsage = nil // Each machine records its own.
-	report, err := bench.Run(ctx, o)
+	g, err := bench.Prepare(ctx, o)
 	if err != nil {
-		return report, err
+		return nil, err
 	}
-	if late := report.Stages[0].Started.Sub(m.time(0)); late > maxLateStart {
-		return report, fmt.Errorf("the load began %v late; allow more time before -at", late)
-	}
-	return report, nil
+	return func(ctx context.Context, r *record) error {
+		defer g.Close()
+		if err := wait.Sleep(ctx, time.Until(m.start)); err != nil {
+			return err
+		}
+		stage := g.Measure(bench.Plan{Rate: m.rate, Clients: o.Clients, Ramp: o.Ramp, Warmup: o.Warmup, Duration: o.Duration})
+		r.Load = g.Report(stage)
+		if late := stage.Started.Sub(m.time(0)); late > maxLateStart {
+			return fmt.Errorf("the load began %v late", late)
+		}
+		return ctx.Err()
+	}, nil
 }

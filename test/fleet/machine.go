@@ -27,8 +27,6 @@ type machine struct {
 	client *admin.Client
 	hosts  clientHosts
 	nodes  []admin.Node // Those that run here.
-
-	generators []string // Those that are not spare.
 }
 
 func onMachine(act func(*machine, context.Context) error) func(context.Context, *settings) error {
@@ -45,8 +43,8 @@ func onMachine(act func(*machine, context.Context) error) func(context.Context, 
 		if !slices.Contains(allHosts(client.Cluster, m.hosts), s.host) {
 			return fmt.Errorf("the file of hosts does not name %q; set -host", s.host)
 		}
-		if m.generators, err = m.hosts.without(s.spares); err != nil {
-			return err
+		if s.spares < 0 || m.generators() < 1 {
+			return fmt.Errorf("-spares must leave some of the %d generators", len(m.hosts.Generators))
 		}
 		return act(m, ctx)
 	}
@@ -70,12 +68,13 @@ func where(nodes []admin.Node, keep func(admin.Node) bool) []admin.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n admin.Node) bool { return !keep(n) })
 }
 
+func (m *machine) generators() int             { return len(m.hosts.Generators) - m.spares }
 func (m *machine) isChecker() bool             { return m.host == m.hosts.Checker }
 func (m *machine) logFile(n admin.Node) string { return filepath.Join(m.outDir, n.ID+".log") }
 func (m *machine) disk(n admin.Node) string    { return filepath.Join(m.dataDir, n.ID) }
 func (m *machine) pidFile(n admin.Node) string { return filepath.Join(m.dir, n.ID, "pid") }
 
-func (m *machine) start(ctx context.Context) error {
+func (m *machine) startNodes(ctx context.Context) error {
 	for _, n := range m.nodes {
 		if err := m.startNode(n); err != nil {
 			return err

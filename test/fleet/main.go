@@ -1,7 +1,7 @@
 // Fleet sets up a cluster on many machines, puts it through a hot depot, a stalled owner and a lost rack, and judges the outcome.
 //
 // It sends no command from one machine to another. The operator runs each step on every machine, by any means,
-// and each machine does its own part of the step. During the run they keep to one timetable, so their clocks must agree.
+// and each machine does its own part of the step. They agree on the start at a roll call, and then keep to one timetable, so their clocks must agree.
 package main
 
 import (
@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/signal"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -24,8 +23,7 @@ type settings struct {
 
 	seed                 uint64
 	rate, depots, ranges int
-	spares               []string
-	referencePort        int
+	spares, port         int
 	fillMiB              int
 	attemptTimeout       time.Duration
 	timetable
@@ -38,12 +36,12 @@ type step struct {
 
 var steps = []step{
 	{"init", "on one machine: write -dir from -hosts, to be copied to every machine", initialize},
-	{"reference", "offer the same rate from -at to a program with only the same hops and syncs, and write its latency to -out", onMachine((*machine).runReference)},
-	{"start", "start the nodes, found the cluster, and wait until all are up", onMachine((*machine).start)},
+	{"reference", "offer the same rate to a program with only the same hops and syncs, and write its latency to -out", onMachine((*machine).runReference)},
+	{"start", "start the nodes, found the cluster, and wait until all are up", onMachine((*machine).startNodes)},
 	{"split-blobs", "create a container, and spread its ranges over the servers", onMachine((*machine).splitBlobs)},
 	{"fill", "write blobs there until the storage nodes hold -fill MiB each, on average", onMachine((*machine).fill)},
 	{"split-depots", "create the depots' table and container, and spread their ranges over the servers", onMachine((*machine).splitDepots)},
-	{"play", "offer the load from -at, inject the faults, check the answers, and write a record to -out", onMachine((*machine).play)},
+	{"play", "offer the load, inject the faults, check the answers, and write a record to -out", onMachine((*machine).play)},
 	{"judge", "on one machine: judge the records of all machines, gathered anywhere under -out", judge},
 	{"stop", "kill the nodes", onMachine((*machine).stop)},
 }
@@ -61,11 +59,8 @@ func (s *settings) declare(f *flag.FlagSet) {
 	f.IntVar(&s.rate, "rate", 150_000, "requests a second, from all generators together")
 	f.IntVar(&s.depots, "depots", 12_000, "how many depots")
 	f.IntVar(&s.ranges, "ranges", 0, "how many ranges the depots begin with (default one for each partition server)")
-	f.Func("spares", "the generators that offer no load to the cluster, with commas between them; choose those that did worst in the step reference", func(list string) error {
-		s.spares = strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
-		return nil
-	})
-	f.IntVar(&s.referencePort, "reference-port", 25000, "the first of the reference program's two ports")
+	f.IntVar(&s.spares, "spares", 0, "how many generators offer no load to the cluster; they are those that did worst in the step reference")
+	f.IntVar(&s.port, "port", 15000, "the first of three ports, for the reference program and the roll calls")
 	f.IntVar(&s.fillMiB, "fill", 2560, "the MiB of blobs for each storage node")
 	f.DurationVar(&s.attemptTimeout, "attempt-timeout", 2*time.Second, "when a generator tries another front-end")
 	s.timetable.declare(f)

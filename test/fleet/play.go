@@ -25,6 +25,7 @@ type record struct {
 
 	Load          *bench.Report
 	Usage         []usage                     // At each second of the timed part, if the machine has nodes.
+	Metrics       map[string]series           // By node.
 	Traces        map[string][]traffic.Record // By the name of the phase.
 	Stalled, Lost []string
 	Events        []rangelog.Event
@@ -35,21 +36,36 @@ type record struct {
 
 func (s *settings) recordSuffix() string { return fmt.Sprintf("-%d.record.json", s.seed) }
 
-// play runs this machine's parts at once. Each fills in fields of its own.
+// part is one thing that a machine does from the start on. Each fills in fields of its own.
+type part func(context.Context, *record) error
+
+// play runs this machine's parts at once.
 func (m *machine) play(ctx context.Context) error {
 	if err := m.timetable.check(); err != nil {
 		return err
 	}
+	var generate, check part
+	unready := m.agreeOnStart(ctx, m.unfitness(), func(present roll) error {
+		var errs [2]error
+		generate, errs[0] = m.prepareLoad(ctx, present)
+		check, errs[1] = m.prepareChecks(ctx)
+		return errors.Join(errs[:]...)
+	})
+	if m.start.IsZero() {
+		return unready
+	}
 	r := &record{Host: m.host, Phases: fmt.Sprint(m.phases())}
-	parts := []func(context.Context, *record) error{m.generate, m.check, m.watchRepair, m.stall, m.lose, m.sampleUsage, m.trace}
+	parts := []part{generate, check, m.watchRepair, m.stall, m.lose, m.sampleUsage, m.sampleMetrics, m.trace, m.profile}
 	errs := make([]error, len(parts))
 	var playing sync.WaitGroup
 	for i, part := range parts {
-		playing.Go(func() { errs[i] = part(ctx, r) })
+		if part != nil {
+			playing.Go(func() { errs[i] = part(ctx, r) })
+		}
 	}
 	playing.Wait()
 	survivors := where(m.nodes, func(n admin.Node) bool { return !slices.Contains(r.Lost, n.ID) })
-	errs = append(errs, m.readEvents(r), m.signal(survivors, syscall.Signal(0)))
+	errs = append(errs, unready, m.readEvents(r), m.signal(survivors, syscall.Signal(0)))
 	for _, err := range errs {
 		if err != nil {
 			r.Errors = append(r.Errors, err.Error())
@@ -69,7 +85,7 @@ func (m *machine) readEvents(r *record) error {
 		if err != nil {
 			return err
 		}
-		r.Events = append(r.Events, slices.DeleteFunc(events, func(e rangelog.Event) bool { return e.At.Before(m.timetable.start()) })...)
+		r.Events = append(r.Events, slices.DeleteFunc(events, func(e rangelog.Event) bool { return e.At.Before(m.start) })...)
 	}
 	return nil
 }

@@ -30,6 +30,7 @@ func (o outcome) print(w io.Writer) {
 	o.shown().WriteText(w)
 	o.printLatencies(w)
 	o.printCosts(w)
+	o.printCounts(w)
 	for _, p := range o.phases() {
 		o.printSlowest(w, p)
 	}
@@ -72,6 +73,33 @@ func (o outcome) printCosts(w io.Writer) {
 		requests := max(1, o.all.Stages[0].Between(from, to).All.Requests)
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.1f\t%d\t%d\n", p.name, nodes.Microseconds()/requests, machines.Microseconds()/requests, float64(packets)/float64(requests), resident>>30, stolen)
 	}
+	table.Flush()
+}
+
+// shownCounters are without the prefix strake_ and the suffix _total.
+var shownCounters = []string{
+	"partition_commands", "extent_appends", "extent_journal_syncs", "extent_reads", "router_resent_commands", "router_owner_confirmed_reads",
+	"stream_hedged_appends", "stream_hedged_reads", "stream_log_switches", "partition_stalled_writes",
+}
+
+func (o outcome) printCounts(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "\nFOR 1,000 REQUESTS")
+	for _, p := range o.phases() {
+		fmt.Fprint(table, "\t", p.name)
+	}
+	for _, name := range shownCounters {
+		fmt.Fprint(table, "\n", name)
+		for _, p := range o.phases() {
+			var perSecond float64
+			for _, s := range o.metrics {
+				perSecond += s.rate("strake_"+name+"_total", p)
+			}
+			requests := max(1, o.all.Stages[0].Between(p.seconds()).All.Requests)
+			fmt.Fprintf(table, "\t%.1f", 1000*perSecond*(p.to-p.from).Seconds()/float64(requests))
+		}
+	}
+	fmt.Fprintln(table)
 	table.Flush()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -20,12 +21,11 @@ import (
 
 const (
 	referenceBlobs, referenceBlobBytes = 20_000, 1024
+	referenceSuffix                    = ".reference.json" // One measurement serves all runs on these machines.
 
 	// referenceLingers is how long its nodes outlast the load, for the last answers.
-	referenceLingers = 5 * time.Second
+	referenceLingers = 2 * time.Second
 )
-
-func (s *settings) referenceSuffix() string { return fmt.Sprintf("-%d.reference.json", s.seed) }
 
 // runReference measures the reference program, with a node on each storage machine and the load from every generator.
 func (m *machine) runReference(ctx context.Context) error {
@@ -37,16 +37,18 @@ func (m *machine) runReference(ctx context.Context) error {
 		hosts = append(hosts, hostOf(n))
 	}
 	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
-	ctx, cancel := context.WithDeadline(ctx, m.time(m.referenceFor+referenceLingers))
-	defer cancel()
+	serving, stop := context.WithCancel(ctx)
 	var parts errgroup.Group
-	parts.Go(func() error { return m.serveReference(ctx, hosts) })
-	parts.Go(func() error { return m.loadReference(ctx, hosts) })
+	parts.Go(func() error { return m.serveReference(serving, hosts) })
+	parts.Go(func() error {
+		defer stop()
+		return errors.Join(m.loadReference(ctx, hosts), m.sleepUntil(ctx, m.referenceFor+referenceLingers))
+	})
 	return parts.Wait()
 }
 
 func (m *machine) referenceAddrs(host string) (clients, links string) {
-	return net.JoinHostPort(host, strconv.Itoa(m.referencePort)), net.JoinHostPort(host, strconv.Itoa(m.referencePort+1))
+	return net.JoinHostPort(host, strconv.Itoa(m.port)), net.JoinHostPort(host, strconv.Itoa(m.port+1))
 }
 
 func (m *machine) serveReference(ctx context.Context, hosts []string) (err error) {
@@ -70,7 +72,7 @@ func (m *machine) serveReference(ctx context.Context, hosts []string) (err error
 	if config.Links, err = net.Listen("tcp", links); err != nil {
 		return errors.Join(err, config.Clients.Close())
 	}
-	if err := reference.Serve(ctx, config); !errors.Is(err, context.DeadlineExceeded) {
+	if err := reference.Serve(ctx, config); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil
@@ -79,20 +81,40 @@ func (m *machine) serveReference(ctx context.Context, hosts []string) (err error
 // loadReference offers half gets and half puts. Spare generators take part, so that the sick ones can be left out of the run.
 func (m *machine) loadReference(ctx context.Context, hosts []string) error {
 	o := m.load(slices.Index(m.hosts.Generators, m.host), len(m.hosts.Generators))
-	if o.Shard < 0 {
-		return nil
-	}
 	o.Workload, o.Shape, o.Duration = "blobs", bench.Shape{Objects: referenceBlobs, Bytes: referenceBlobBytes, Reads: 0.5}, m.referenceFor
 	for _, host := range hosts {
 		clients, _ := m.referenceAddrs(host)
 		url := "http://" + clients
 		o.Frontends = append(o.Frontends, bench.Frontend{Blob: url, Queue: url, Table: url})
 	}
-	report, err := m.offer(ctx, o)
-	if err != nil {
+	var generate part
+	err := m.agreeOnStart(ctx, 0, func(roll) (err error) {
+		if o.Shard >= 0 {
+			generate, err = m.prepareToOffer(ctx, o)
+		}
+		return err
+	})
+	if err != nil || generate == nil {
 		return err
 	}
-	stage := report.Stages[0]
+	var r record
+	if err := generate(ctx, &r); err != nil {
+		return err
+	}
+	stage := r.Load.Stages[0]
 	fmt.Printf("%s: p99 %.1f ms, with %v\n", m.host, stage.Summary.All.P99, stage.Vitals(0, len(stage.Seconds)))
-	return writeJSON(filepath.Join(m.outDir, m.host+m.referenceSuffix()), report)
+	return writeJSON(m.referenceFile(), r.Load)
+}
+
+func (m *machine) referenceFile() string { return filepath.Join(m.outDir, m.host+referenceSuffix) }
+
+// unfitness says how near this machine came to being sick as a generator for the reference program.
+func (m *machine) unfitness() float64 {
+	var report bench.Report
+	if readJSON(m.referenceFile(), &report) != nil {
+		return math.MaxFloat32
+	}
+	stage := report.Stages[0]
+	v := stage.Vitals(0, len(stage.Seconds))
+	return v.Stolen/maxStolen + v.LateMs()/max(maxLateShare*stage.Summary.All.P99, 1)
 }

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"strake/internal/wait"
+)
+
+const (
+	// The checker waits so long for the machines to begin a step, and then for those that did to get ready.
+	arrivalPatience, readyPatience = 45 * time.Second, 3 * time.Minute
+
+	notice    = 2 * time.Second // From the end of a roll call until the start.
+	dialPause = 200 * time.Millisecond
+)
+
+// presence is what a machine says at a roll call.
+type presence struct {
+	Host      string
+	Ready     bool    // It is at the second roll call of the step.
+	Unfitness float64 // Of a generator.
+}
+
+// roll is what all machines are told.
+type roll struct {
+	Present map[string]float64 // With their unfitness.
+	Start   time.Time
+}
+
+// fittest returns so many of the hosts that are present, in the order given.
+func (r roll) fittest(hosts []string, count int) ([]string, error) {
+	ranked := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { _, present := r.Present[host]; return !present })
+	if len(ranked) < count {
+		return nil, fmt.Errorf("only %d generators are present, and %d are needed", len(ranked), count)
+	}
+	slices.SortStableFunc(ranked, func(a, b string) int { return cmp.Compare(r.Present[a], r.Present[b]) })
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !slices.Contains(ranked[:count], host) }), nil
+}
+
+// rollCall gives every machine the same answer, once all that it expects are present or its patience has run out.
+type rollCall struct {
+	arrivals chan presence
+	ended    chan struct{}
+	roll     roll
+}
+
+func newRollCall() *rollCall {
+	return &rollCall{arrivals: make(chan presence), ended: make(chan struct{}), roll: roll{Present: map[string]float64{}}}
+}
+
+// hold returns those that were present.
+func (c *rollCall) hold(ctx context.Context, expected []string, patience time.Duration) []string {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for len(expected) > 0 && ctx.Err() == nil {
+		select {
+		case p := <-c.arrivals:
+			c.roll.Present[p.Host] = p.Unfitness
+			expected = slices.DeleteFunc(expected, func(host string) bool { return host == p.Host })
+		case <-ctx.Done():
+			slog.Warn("going on without some machines", "hosts", expected)
+		}
+	}
+	c.roll.Start = time.Now().Add(notice)
+	close(c.ended)
+	return slices.Collect(maps.Keys(c.roll.Present))
+}
+
+func (c *rollCall) attend(p presence) roll {
+	select {
+	case c.arrivals <- p:
+		<-c.ended
+	case <-c.ended:
+	}
+	return c.roll
+}
+
+func (m *machine) rollCallPort() string { return strconv.Itoa(m.port + 2) }
+
+// holdRollCalls holds both of a step, on the checker's machine. Late machines are answered until ctx ends.
+func (m *machine) holdRollCalls(ctx context.Context) error {
+	listener, err := net.Listen("tcp", ":"+m.rollCallPort())
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	calls := map[bool]*rollCall{false: newRollCall(), true: newRollCall()}
+	go func() {
+		calls[true].hold(ctx, calls[false].hold(ctx, allHosts(m.client.Cluster, m.hosts), arrivalPatience), readyPatience)
+	}()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				var p presence
+				if json.NewDecoder(conn).Decode(&p) == nil {
+					_ = json.NewEncoder(conn).Encode(calls[p.Ready].attend(p)) // The machine asks again.
+				}
+			}()
+		}
+	}()
+	return nil
+}
+
+func (m *machine) answerRollCall(ctx context.Context, p presence) (r roll, err error) {
+	ctx, cancel := context.WithTimeout(ctx, arrivalPatience+readyPatience)
+	defer cancel()
+	for {
+		var conn net.Conn
+		if conn, err = new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(m.hosts.Checker, m.rollCallPort())); err == nil {
+			stop := context.AfterFunc(ctx, func() { conn.Close() })
+			err = errors.Join(json.NewEncoder(conn).Encode(p), json.NewDecoder(conn).Decode(&r))
+			stop()
+			conn.Close()
+		}
+		if err == nil || wait.Sleep(ctx, dialPause) != nil {
+			return r, err
+		}
+	}
+}
+
+// agreeOnStart waits for all machines to begin the step, lets each prepare, and sets the timetable's start once all have.
+// A machine that fails to prepare holds up no other.
+func (m *machine) agreeOnStart(ctx context.Context, unfitness float64, prepare func(roll) error) error {
+	if m.isChecker() {
+		if err := m.holdRollCalls(ctx); err != nil {
+			return err
+		}
+	}
+	arrived, err := m.answerRollCall(ctx, presence{Host: m.host, Unfitness: unfitness})
+	if err != nil {
+		return fmt.Errorf("the checker held no roll call: %w", err)
+	}
+	unprepared := prepare(arrived)
+	ready, err := m.answerRollCall(ctx, presence{Host: m.host, Ready: true})
+	if m.start = ready.Start; err == nil && time.Since(m.start) > maxLateStart {
+		err = fmt.Errorf("this machine was ready %v after the start", time.Since(m.start))
+	}
+	return errors.Join(unprepared, err)
+}
