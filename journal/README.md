@@ -123,6 +123,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [two-hundred-machines](two-hundred-machines.md) | Logs are bounded, and routers keep a crowd from a swamped owner; a hot depot on small machines was still not survived. |
 | [full-size](full-size.md) | A program sets up and judges the main job and its three failures on real machines, with no commands sent between them. |
 | [honest-load](honest-load.md) | The load generator reports its own state and its slowest requests, and a run with a sick generator is void. |
+| [cheap-generator](cheap-generator.md) | The load generator parses answers in place and holds no buffer while it waits. Over half of what is left is the kernel's. |
 | [frontend-tier](frontend-tier.md) | Every node is a front-end up to 100 nodes, and a larger cluster has about 100. |
 | [repair-rate](repair-rate.md) | On a busy node, repair starts slowly and grows until the median round trip is a little longer than in a common pause. |
 | [idle-nodes](idle-nodes.md) | A node with nothing to tell sends heartbeats and probes once a second, and its periodic tasks share their wake-ups. |

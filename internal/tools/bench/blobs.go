@@ -73,7 +73,7 @@ func (w *blobs) step(c *caller) outcome {
 	}
 	baseline := r.beforeRead()
 	err := c.expect(w.container.request(c, http.MethodGet, w.prefix, i), http.StatusOK, http.StatusOK)
-	for version := baseline; err == nil && !bytes.Equal(c.response.Body(), w.content(i, version)); {
+	for version := baseline; err == nil && !bytes.Equal(c.response.body, w.content(i, version)); {
 		version++
 		if !r.mayHold(uint64(version), baseline) {
 			err = wrong("blob %d is no version since %d", i, baseline)

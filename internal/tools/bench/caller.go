@@ -1,11 +1,8 @@
 package bench
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -33,21 +30,24 @@ type caller struct {
 	*runner
 	waiter
 	random   *rand.Rand
-	mac      hash.Hash
+	source   rand.PCG
 	response response
 
 	// Buffers that workloads build requests in.
 	path, body []byte
 	query      []parameter
 
-	head, toSign []byte
 	// uncertain means that an earlier attempt at the last request may have been applied.
-	uncertain bool
-	trail     trail
+	uncertain    bool
+	trail        trail
+	firstAttempt [1]attempt // The usual memory of the trail.
 }
 
 func (r *runner) newCaller() *caller {
-	return &caller{runner: r, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), mac: hmac.New(sha256.New, r.options.Key)}
+	c := &caller{runner: r}
+	c.source.Seed(rand.Uint64(), rand.Uint64())
+	c.random, c.trail.attempts = rand.New(&c.source), c.firstAttempt[:0]
+	return c
 }
 
 // call sends a request until it gets an answer other than a server error, and
@@ -62,14 +62,11 @@ func (c *caller) call(q request) (status int, err error) {
 	for now := began; now.Sub(began) < giveUpAfter && c.ctx.Err() == nil; now = time.Now() {
 		f := c.chooseFrontend(now)
 		l := f.listeners[q.service]
-		head, body := c.encode(&q, l, now)
-		c.response.SkipBody = q.method == http.MethodHead
-
 		f.inFlight.Add(1)
 		var sent bool
-		sent, err = l.exchange(c.waiter, head, body, &c.response, now, c.options.AttemptTimeout, crowd != nil)
+		sent, err = l.exchange(c, &q, now, crowd != nil)
 		f.inFlight.Add(-1)
-		status = c.response.StatusCode()
+		status = c.response.status
 		c.trail.add(attempt{now, l, status, err})
 		if errors.Is(err, errNoConnection) {
 			continue
@@ -88,7 +85,7 @@ func (c *caller) call(q request) (status int, err error) {
 			f.avoid()
 		} else {
 			c.doubt(status != http.StatusServiceUnavailable)
-			err = fmt.Errorf("%d %s", status, c.response.Header.Peek("x-ms-error-code"))
+			err = fmt.Errorf("%d %s", status, c.response.header("x-ms-error-code"))
 		}
 		c.stay.Sleep(pause)
 	}
@@ -129,7 +126,7 @@ func (c *caller) expect(q request, want, ifRepeated int) error {
 }
 
 func (c *caller) unexpected(q request) error {
-	return wrong("%s %s: status %d: %.300s", q.method, q.path, c.response.StatusCode(), c.response.Body())
+	return wrong("%s %s: status %d: %.300s", q.method, q.path, c.response.status, c.response.body)
 }
 
 // chooseFrontend takes turns, passing over any that seem to be in trouble, as a

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/loop"
+	"strake/internal/prefetch"
 	"strake/internal/wait"
 )
 
@@ -37,6 +38,7 @@ type client struct {
 func (r *runner) newClient(record *recorder, finished func(*client, time.Time)) *client {
 	c := &client{caller: r.newCaller(), record: record, finished: finished}
 	c.coroutine.Init(loop.Shared(), loop.Work, c.serve)
+	c.coroutine.AlwaysUses(prefetch.Of(c), prefetch.Of(c.caller))
 	c.caller.task = &c.coroutine.Task
 	return c
 }

@@ -116,7 +116,7 @@ func (f *folder) read(c *caller, b *container, method string) error {
 		return c.unexpected(q)
 	}
 	want := f.content(b, number)
-	if c.response.Header.ContentLength() != len(want) || method == http.MethodGet && !bytes.Equal(c.response.Body(), want) {
+	if c.response.length != len(want) || method == http.MethodGet && !bytes.Equal(c.response.body, want) {
 		return wrong("document %s%d is not what was written", f.prefix, number)
 	}
 	return nil
@@ -131,7 +131,7 @@ func (f *folder) list(c *caller, b *container) error {
 		return err
 	}
 	listed, last := 0, -1
-	name, rest, more := between(c.response.Body(), "<Name>", "<")
+	name, rest, more := between(c.response.body, "<Name>", "<")
 	for ; more; name, rest, more = between(rest, "<Name>", "<") {
 		number, err := strconv.Atoi(string(bytes.TrimPrefix(name, []byte(f.prefix))))
 		if err != nil || number <= last || listed < f.first && number != listed {
@@ -139,7 +139,7 @@ func (f *folder) list(c *caller, b *container) error {
 		}
 		listed, last = listed+1, number
 	}
-	marker, _, _ := between(c.response.Body(), "<NextMarker>", "<")
+	marker, _, _ := between(c.response.body, "<NextMarker>", "<")
 	if listed > listedNames || listed < min(f.first, listedNames) && len(marker) == 0 {
 		return wrong("listing %s gave %d names", f.prefix, listed)
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 )
 
 type service int
@@ -35,6 +37,7 @@ const (
 type frontend struct {
 	listeners  [serviceCount]*listener
 	avoidUntil atomic.Int64 // Unix nanoseconds, or 0 while it answers.
+	_          cpu.CacheLinePad
 	inFlight   atomic.Int64
 	answers    atomic.Int64 // Other than server errors.
 }
@@ -86,6 +89,7 @@ func (f *frontend) close() {
 		l.mu.Lock()
 		for conn := range l.open {
 			conn.Close()
+			conn.closed = true
 		}
 		l.idle = nil
 		clear(l.open)

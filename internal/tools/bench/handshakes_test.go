@@ -30,7 +30,8 @@ func TestRequestsDoNotPileUpHandshakesAtASlowFrontend(t *testing.T) {
 	outcomes := make(chan error, requests)
 	for range requests {
 		go func() {
-			_, err := f.listeners[blobService].exchange(waiter{}, []byte("GET / HTTP/1.1\r\nHost: a\r\n\r\n"), nil, new(response), time.Now(), time.Minute, false)
+			c := (&runner{options: Options{AttemptTimeout: time.Minute}}).newCaller()
+			_, err := f.listeners[blobService].exchange(c, &request{method: http.MethodGet, path: []byte("/")}, time.Now(), false)
 			outcomes <- err
 		}()
 	}

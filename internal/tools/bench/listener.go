@@ -1,16 +1,17 @@
 package bench
 
 import (
-	"bufio"
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 	"os"
-	"sync"
 	"time"
 
 	"strake/internal/loop"
+	"strake/internal/prefetch"
 	"strake/internal/socket"
+	"strake/internal/wait"
 )
 
 // A listener keeps its front-end's share of the clients' connections, or at least minIdleConnections. With fewer, an overloaded
@@ -23,7 +24,7 @@ type listener struct {
 	tls                   *tls.Config
 	maxIdle               int
 
-	mu   sync.Mutex
+	mu   wait.SpinMutex
 	idle []*connection
 	open map[*connection]bool // Idle or not.
 
@@ -33,9 +34,10 @@ type listener struct {
 
 type connection struct {
 	net.Conn
-	reader   *bufio.Reader
 	deadline time.Time
-	proven   bool // It has carried an answer.
+	proven   bool            // It has carried an answer.
+	closed   bool            // By frontend.close. The listener's lock guards it.
+	memory   prefetch.Region // The socket's.
 
 	stream socket.Stream // Nil if the loops cannot watch it.
 	user   loop.Stay
@@ -54,6 +56,15 @@ func (c *connection) lendTo(w waiter) {
 		w.stay.Leave()
 	} else {
 		c.stream.Notify(w.task, nil)
+	}
+}
+
+// awaitAnswer may return early. It only spares a request from holding a buffer while it waits.
+func (c *connection) awaitAnswer() {
+	if c.stream != nil && !c.stream.MayRead() {
+		c.user.Uses(prefetch.Of(c))
+		c.user.Uses(c.memory)
+		c.user.Suspend()
 	}
 }
 
@@ -108,13 +119,12 @@ func (l *listener) dial(timeout time.Duration) (*connection, error) {
 	}
 	made := &connection{Conn: socket.Adopt(conn)}
 	if watched, ok := made.Conn.(socket.Suspender); ok {
-		made.stream = socket.NewStream(made.Conn)
+		made.stream, made.memory = socket.NewStream(made.Conn), watched.Memory()
 		watched.BeforeWaiting(func() bool { return made.user.Suspend() }, func() bool { made.user.Leave(); return false })
 	}
 	if l.tls != nil {
 		made.Conn = tls.Client(made.Conn, l.tls)
 	}
-	made.reader = bufio.NewReaderSize(made.Conn, 8<<10)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.open[made] = true
@@ -122,7 +132,8 @@ func (l *listener) dial(timeout time.Duration) (*connection, error) {
 }
 
 // exchange makes one attempt. If it fails with sent false, nothing was applied.
-func (l *listener) exchange(w waiter, head, body []byte, response *response, now time.Time, timeout time.Duration, isCrowd bool) (sent bool, err error) {
+func (l *listener) exchange(c *caller, q *request, now time.Time, isCrowd bool) (sent bool, err error) {
+	w, timeout := c.waiter, c.options.AttemptTimeout
 	conn, err := l.connect(w.stay, now, timeout, isCrowd)
 	if err != nil {
 		return false, err
@@ -133,15 +144,14 @@ func (l *listener) exchange(w waiter, head, body []byte, response *response, now
 		conn.deadline = now.Add(timeout)
 		err = conn.SetDeadline(conn.deadline)
 	}
-	if err == nil && len(body) == 0 {
-		_, err = conn.Write(head)
-	} else if err == nil {
-		_, err = socket.WriteAll(conn.Conn, net.Buffers{head, body})
+	if err == nil {
+		err = c.send(conn.Conn, q, l, now)
 	}
 	if err == nil {
-		err = response.read(conn.reader)
+		conn.awaitAnswer()
+		err = c.response.read(conn.Conn, q.method == http.MethodHead)
 	}
-	if err != nil || response.ConnectionClose() {
+	if err != nil || c.response.closes {
 		l.discard(conn)
 		// The server may have restarted. One that is slow keeps its connections, or it would have to make them again.
 		if err != nil && conn.proven && !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -160,7 +170,7 @@ func (l *listener) exchange(w waiter, head, body []byte, response *response, now
 func (l *listener) keep(conn *connection, all bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.open[conn] || !all && len(l.idle) >= max(l.maxIdle, minIdleConnections) {
+	if conn.closed || !all && len(l.idle) >= max(l.maxIdle, minIdleConnections) {
 		return false
 	}
 	conn.proven = true

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"html"
 	"net/http"
-	"sync"
+
+	"strake/internal/wait"
 )
 
 const (
@@ -38,7 +39,7 @@ type messageTracker struct {
 	sizes sizes
 	noise noise
 
-	mu         sync.Mutex
+	mu         wait.SpinMutex
 	receivable []*queue // One entry for each acknowledged send, oldest first.
 	deletable  []delivery
 }
@@ -99,7 +100,7 @@ func (o *messageTracker) receive(c *caller, q *queue) error {
 	c.path = appendAll(c.path[:0], "/", q.name, "/messages")
 	get := request{service: queueService, method: http.MethodGet, path: c.path, query: c.with("visibilitytimeout", hiddenSeconds)}
 	err := c.expect(get, http.StatusOK, http.StatusOK)
-	body := c.response.Body()
+	body := c.response.body
 	id, _, delivered := between(body, "<MessageId>", "<")
 	receipt, _, _ := between(body, "<PopReceipt>", "<")
 	text, _, _ := between(body, "<MessageText>", "<")

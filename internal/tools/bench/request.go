@@ -1,11 +1,17 @@
 package bench
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/base64"
+	"hash"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
+
+	"strake/internal/socket"
 )
 
 // parameter is a query parameter. A request lists them in order of name.
@@ -36,10 +42,31 @@ func (c *caller) with(namesAndValues ...string) []parameter {
 	return c.query
 }
 
-// encode writes a signed HTTP request. A small body is part of head.
-func (c *caller) encode(q *request, l *listener, now time.Time) (head, body []byte) {
-	date := c.httpDate(now)
-	b := append(appendAll(c.head[:0], q.method, " ", l.path), q.path...)
+// encoder is the memory in which a request is written and signed. A caller has one only while it sends, so a few serve all, and stay in the cache.
+type encoder struct {
+	mac          hash.Hash
+	head, toSign []byte
+}
+
+// send writes a signed HTTP request.
+func (r *runner) send(to net.Conn, q *request, l *listener, now time.Time) (err error) {
+	e, ok := r.encoders.Get().(*encoder)
+	if !ok {
+		e = &encoder{mac: hmac.New(sha256.New, r.options.Key)}
+	}
+	defer r.encoders.Put(e)
+	e.encodeHead(q, l, r.options.Account, r.httpDate(now))
+	if len(q.body) > smallBodyBytes {
+		_, err = socket.WriteAll(to, net.Buffers{e.head, q.body})
+	} else {
+		e.head = append(e.head, q.body...)
+		_, err = to.Write(e.head)
+	}
+	return err
+}
+
+func (e *encoder) encodeHead(q *request, l *listener, account, date string) {
+	b := append(appendAll(e.head[:0], q.method, " ", l.path), q.path...)
 	separator := "?"
 	for _, p := range q.query {
 		b, separator = appendAll(b, separator, p.name, "=", url.QueryEscape(p.value)), "&"
@@ -63,19 +90,13 @@ func (c *caller) encode(q *request, l *listener, now time.Time) (head, body []by
 	if q.method == http.MethodPut || q.method == http.MethodPost {
 		b = append(strconv.AppendInt(append(b, "Content-Length: "...), int64(len(q.body)), 10), "\r\n"...)
 	}
-	b = appendAll(b, "Authorization: SharedKey ", c.options.Account, ":")
-	b = append(base64.StdEncoding.AppendEncode(b, c.sign(q, l, date)), "\r\n\r\n"...)
-	body = q.body
-	if len(body) <= smallBodyBytes {
-		b, body = append(b, body...), nil
-	}
-	c.head = b
-	return b, body
+	b = appendAll(b, "Authorization: SharedKey ", account, ":")
+	e.head = append(base64.StdEncoding.AppendEncode(b, e.sign(q, l, account, date)), "\r\n\r\n"...)
 }
 
-// sign computes the SharedKey signature of what encode writes.
-func (c *caller) sign(q *request, l *listener, date string) []byte {
-	b := append(c.toSign[:0], q.method...)
+// sign computes the SharedKey signature of what encodeHead writes.
+func (e *encoder) sign(q *request, l *listener, account, date string) []byte {
+	b := append(e.toSign[:0], q.method...)
 	if q.service == tableService {
 		b = appendAll(b, "\n\n", q.contentType, "\n", date, "\n")
 	} else {
@@ -89,14 +110,14 @@ func (c *caller) sign(q *request, l *listener, date string) []byte {
 		}
 		b = appendAll(b, "x-ms-date:", date, "\nx-ms-version:", apiVersion, "\n")
 	}
-	b = append(appendAll(b, "/", c.options.Account, l.path), q.path...)
+	b = append(appendAll(b, "/", account, l.path), q.path...)
 	for i := 0; q.service != tableService && i < len(q.query); i++ {
 		b = appendAll(b, "\n", q.query[i].name, ":", q.query[i].value)
 	}
-	c.mac.Reset()
-	c.mac.Write(b)
-	c.toSign = b
-	return c.mac.Sum(b[:0])
+	e.mac.Reset()
+	e.mac.Write(b)
+	e.toSign = b
+	return e.mac.Sum(b[:0])
 }
 
 type httpDate struct {

@@ -95,7 +95,7 @@ func (t *table) deleteBatch(c *caller, pk partitionKey, first, count int) error 
 	if err := c.expect(q, http.StatusAccepted, http.StatusAccepted); err != nil {
 		return err
 	}
-	body := c.response.Body()
+	body := c.response.body
 	if bytes.Count(body, []byte("HTTP/1.1 204")) != count && !(c.uncertain && bytes.Contains(body, []byte("ResourceNotFound"))) {
 		return c.unexpected(q)
 	}
@@ -113,7 +113,7 @@ func (t *table) insertBatch(c *caller, pk partitionKey, first, count int, insert
 	if err := c.expect(q, http.StatusAccepted, http.StatusAccepted); err != nil {
 		return err
 	}
-	rest := c.response.Body()
+	rest := c.response.body
 	if c.uncertain && bytes.Contains(rest, []byte("EntityAlreadyExists")) {
 		return nil
 	}
@@ -138,7 +138,7 @@ func (t *table) get(c *caller, pk partitionKey, row int) (version uint64, found 
 	if err != nil || status == http.StatusNotFound {
 		return 0, false, err
 	}
-	got, version, _, ok := t.readEntity(c.response.Body(), pk)
+	got, version, _, ok := t.readEntity(c.response.body, pk)
 	if status != http.StatusOK || !ok || got != row {
 		return 0, false, c.unexpected(q)
 	}
@@ -169,7 +169,7 @@ func (t *table) scan(c *caller, pk partitionKey, first int, rows []rowVersion) (
 		return nil, false, err
 	}
 	const closingBytes = 16
-	for rest := c.response.Body(); len(rest) > closingBytes && bytes.Contains(rest, []byte(`"RowKey"`)); first++ {
+	for rest := c.response.body; len(rest) > closingBytes && bytes.Contains(rest, []byte(`"RowKey"`)); first++ {
 		var next rowVersion
 		var ok bool
 		if next.row, next.version, rest, ok = t.readEntity(rest, pk); !ok || next.row < first || len(rows) == scanRows {
@@ -177,7 +177,7 @@ func (t *table) scan(c *caller, pk partitionKey, first int, rows []rowVersion) (
 		}
 		rows, first = append(rows, next), next.row
 	}
-	return rows, len(rows) == scanRows || len(c.response.Header.Peek("x-ms-continuation-NextPartitionKey")) == 0, nil
+	return rows, len(rows) == scanRows || len(c.response.header("x-ms-continuation-NextPartitionKey")) == 0, nil
 }
 
 // checkScan judges a scan from first. Judge is asked about each row that it

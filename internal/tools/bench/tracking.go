@@ -3,7 +3,8 @@ package bench
 import (
 	"net/http"
 	"slices"
-	"sync"
+
+	"strake/internal/wait"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 type tracking struct {
 	key partitionKey
 
-	mu       sync.Mutex
+	mu       wait.SpinMutex
 	rows     int   // Issued so far. Those beyond firstRows are inserted and never change.
 	unsure   []int // Rows whose inserts have not been acknowledged.
 	versions [firstRows]rowState
@@ -181,8 +182,8 @@ func (p *tracking) update(c *caller, t *table) error {
 	q := t.put(c, p.key, row, state.acknowledged)
 	q.ifMatch = state.etag[:state.etagLength]
 	err := c.expect(q, http.StatusNoContent, http.StatusPreconditionFailed)
-	if err == nil && c.response.StatusCode() == http.StatusNoContent {
-		state.setETag(c.response.Header.Peek("ETag"))
+	if err == nil && c.response.status == http.StatusNoContent {
+		state.setETag(c.response.header("ETag"))
 	} else if err == nil {
 		err = p.learnETag(c, t, row, &state) // Only our own earlier attempt can have changed it.
 	}
@@ -213,6 +214,6 @@ func (p *tracking) learnETag(c *caller, t *table, row int, state *rowState) erro
 	if err == nil && (!found || version != uint64(state.acknowledged)) {
 		err = wrong("row %d of %s: found %t at version %d, want %d", row, p.key.name, found, version, state.acknowledged)
 	}
-	state.setETag(c.response.Header.Peek("ETag"))
+	state.setETag(c.response.header("ETag"))
 	return err
 }
