@@ -38,7 +38,9 @@ func benchCommand() *cobra.Command {
 Each second's line also shows the generator's own state: the share of its
 processors' time that a hypervisor stole, how late it began requests at p99, and
 the most in flight. The report lists the slowest requests over 1 s with their
-attempts, and --out has up to 100 of them for each second.
+attempts, and --out has up to 100 of them for each second. With --explain it also
+shows the slowest seconds, with the servers' flushes, compactions, removals and
+slowest sync in each, and its slowest request.
 
 With TLS, a generator makes two handshakes at a time to each port, so its figures
 leave out the storm of handshakes that many separate clients could cause.
@@ -73,6 +75,7 @@ type benchFlags struct {
 	dir         string
 	connections []string
 	cpus        int
+	explain     bool
 	startAtUnix int64
 }
 
@@ -86,6 +89,7 @@ func (b *benchFlags) declareTarget(cmd *cobra.Command) {
 	f.Uint64Var(&b.Seed, "seed", 0, "names the run's data (default a fresh one)")
 	f.IntVar(&b.Shard, "shard", 0, "this generator's number, from 0")
 	f.IntVar(&b.Shards, "shards", 1, "how many generators share the rate")
+	f.BoolVar(&b.explain, "explain", false, "read the nodes' metrics each second, and report what they did in the slowest seconds")
 	f.IntVar(&b.Ranges, "presplit", 0, "first split the data into this many ranges, across all servers")
 }
 
@@ -145,6 +149,8 @@ func (b *benchFlags) check() error {
 		return fmt.Errorf("--bytes can be over %s only for blobs", size(maxBenchRowBytes))
 	case b.Ranges > 0 && len(b.connections) > 0:
 		return errors.New("--presplit needs --dir")
+	case b.explain && len(b.connections) > 0:
+		return errors.New("--explain needs --dir")
 	}
 	return b.checkExperiment()
 }
@@ -175,6 +181,11 @@ func (b *benchFlags) run(ctx context.Context) (*bench.Report, error) {
 		defer done()
 		if err := b.AimAt(client); err != nil {
 			return nil, err
+		}
+		if b.explain {
+			if err := b.Watch(ctx, client.Cluster); err != nil {
+				return nil, fmt.Errorf("--explain: %w", err)
+			}
 		}
 		if len(b.Experiment.Switches) > 0 {
 			if err := b.Experiment.AimAt(ctx, client); err != nil {

@@ -17,6 +17,11 @@ const firstBucket = 125 * time.Microsecond
 // LatencyBound is the time below which lie all the requests in a bucket.
 func LatencyBound(bucket int) time.Duration { return firstBucket << bucket }
 
+// LatencyBucket is the bucket that counts a time.
+func LatencyBucket(took time.Duration) int {
+	return min(bits.Len64(uint64(took/firstBucket)), LatencyBuckets-1)
+}
+
 // Stats counts requests.
 type Stats struct {
 	Requests uint64 `cbor:"Requests"`
@@ -50,7 +55,7 @@ func (s *Stats) count(n uint64, status int, took time.Duration) {
 		s.Refused += n
 	}
 	s.Requests += n
-	s.Latency[min(bits.Len64(uint64(took/firstBucket)), LatencyBuckets-1)] += n
+	s.Latency[LatencyBucket(took)] += n
 	s.LatencySum += time.Duration(n) * took
 }
 

@@ -93,6 +93,7 @@ func (s sink) extents(e extent.Stats) {
 	s.counter("extent_reads", "Reads served.", float64(e.Reads))
 	s.counter("extent_read_bytes", "Bytes read.", float64(e.ReadBytes))
 	s.counter("extent_journal_syncs", "Syncs of the journal.", float64(e.JournalSyncs))
+	s.histogram("extent_journal_sync_seconds", "How long the journal's syncs took.", &traffic.Stats{Requests: uint64(e.JournalSyncs), Latency: e.JournalSyncsByTime, LatencySum: e.JournalSyncTime}, 1)
 	s.counter("extent_journal_written_bytes", "Bytes written to the journal, with headers and padding.", float64(e.JournalWrittenBytes))
 	s.counter("extent_journal_padding_bytes", "Bytes written to the journal to fill out each batch's last page.", float64(e.JournalPaddingBytes))
 	s.counter("extent_journal_zeroed_bytes", "Bytes written to prepare new segments of the journal.", float64(e.JournalZeroedBytes))
@@ -103,6 +104,7 @@ func (s sink) extents(e extent.Stats) {
 		s.counter("extent_io_wait_seconds", "Time that work has waited for a disk's scheduler.", e.Waited[class].Seconds(), labels{"class": class.String()})
 	}
 	s.counter("extent_file_syncs", "Syncs of replicas' files.", float64(e.FileSyncs))
+	s.counter("extent_removal_steps", "Steps in which deleted replicas and journal segments were freed, of up to 2 MiB each.", float64(e.RemovalSteps))
 	s.counter("extent_spilled_bytes", "Bytes of logs moved from the journal to files.", float64(e.SpilledBytes))
 	s.counter("extent_copied_bytes", "Bytes copied to this node, for repair or balance.", float64(e.CopiedBytes))
 	s.counter("extent_checked_bytes", "Bytes read by the scrub and by strake verify.", float64(e.CheckedBytes))

@@ -30,6 +30,7 @@ func (c *reclaimer) removeGarbage() {
 			if short {
 				class = admission.Flush
 			}
+			c.removalSteps.Add(1)
 			return c.io.scheduler.Run(c.life.ctx, class, 0, func(_, _ int64) error { return step() })
 		}
 		if short {

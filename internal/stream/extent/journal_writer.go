@@ -13,6 +13,7 @@ import (
 	"strake/internal/stream/extent/journal"
 	"strake/internal/stream/extent/scheduler"
 	"strake/internal/trace"
+	"strake/internal/traffic"
 )
 
 const maxGroupCommitBytes = 64 << 20
@@ -68,6 +69,8 @@ type journalWriter struct {
 	refusal             error // Why the journal has no space for appends at present.
 
 	syncs, writtenBytes, paddingBytes int64
+	syncsByTime                       [traffic.LatencyBuckets]uint64
+	syncTime                          time.Duration
 }
 
 type writerState uint8
@@ -232,10 +235,12 @@ func (w *journalWriter) succeed(g *groupCommit) {
 	start, gathered := w.journal.Finish(w.write), w.gathered
 	took := time.Since(w.began)
 	w.scheduler.NoteSync(took)
+	w.table.mu.Lock()
+	w.syncsByTime[traffic.LatencyBucket(took)]++
+	w.syncTime += took
 	if !g.behind.IsZero() {
 		took += w.began.Sub(g.behind)
 	}
-	w.table.mu.Lock()
 	for _, a := range g.appends {
 		if a.size > 0 && !a.replica.gone {
 			place := journal.Place{Segment: start.Segment, At: start.At + a.at, Size: a.size}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"log/slog"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/admission"
@@ -39,6 +40,8 @@ type reclaimer struct {
 	space  *diskSpace
 	limits Limits
 	log    *slog.Logger
+
+	removalSteps atomic.Int64
 
 	// table.mu guards this.
 	spilledBytes int64

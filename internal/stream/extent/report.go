@@ -9,6 +9,7 @@ import (
 	"strake/internal/admission"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/traffic"
 )
 
 const (
@@ -22,6 +23,8 @@ type Counters struct {
 	Appends, AppendedBytes int64
 	Reads, ReadBytes       int64
 	JournalSyncs           int64
+	JournalSyncsByTime     [traffic.LatencyBuckets]uint64
+	JournalSyncTime        time.Duration
 	JournalWrittenBytes    int64 // With headers and padding.
 	JournalPaddingBytes    int64
 	JournalZeroedBytes     int64 // Written to new segments, ahead of their batches.
@@ -30,6 +33,7 @@ type Counters struct {
 	FilePaddingBytes       int64                            // The rest of the pages that those began and ended in.
 	Waited                 [admission.Classes]time.Duration // For the scheduler.
 	SpilledBytes           int64                            // Of logs, moved from the journal to files.
+	RemovalSteps           int64                            // In which files and segments were freed.
 	CopiedBytes            int64
 	CheckedBytes           int64 // By the scrub, and on request.
 }
@@ -40,6 +44,10 @@ func (c *Counters) add(more Counters) {
 	c.Reads += more.Reads
 	c.ReadBytes += more.ReadBytes
 	c.JournalSyncs += more.JournalSyncs
+	for bucket, syncs := range more.JournalSyncsByTime {
+		c.JournalSyncsByTime[bucket] += syncs
+	}
+	c.JournalSyncTime += more.JournalSyncTime
 	c.JournalWrittenBytes += more.JournalWrittenBytes
 	c.JournalPaddingBytes += more.JournalPaddingBytes
 	c.JournalZeroedBytes += more.JournalZeroedBytes
@@ -50,6 +58,7 @@ func (c *Counters) add(more Counters) {
 		c.Waited[class] += more.Waited[class]
 	}
 	c.SpilledBytes += more.SpilledBytes
+	c.RemovalSteps += more.RemovalSteps
 	c.CopiedBytes += more.CopiedBytes
 	c.CheckedBytes += more.CheckedBytes
 }
@@ -93,8 +102,8 @@ func (s *store) stats() Stats {
 		Appends: s.table.appends, AppendedBytes: s.table.appendedBytes,
 		Reads: s.reader.reads, ReadBytes: s.reader.readBytes,
 		JournalSyncs: s.journalWriter.syncs, JournalWrittenBytes: s.journalWriter.writtenBytes, JournalPaddingBytes: s.journalWriter.paddingBytes,
-		JournalZeroedBytes: usage.ZeroedBytes,
-		FileSyncs:          s.io.syncs, FileBytes: s.io.writtenBytes, FilePaddingBytes: s.io.paddingBytes,
+		JournalSyncsByTime: s.journalWriter.syncsByTime, JournalSyncTime: s.journalWriter.syncTime, JournalZeroedBytes: usage.ZeroedBytes, RemovalSteps: s.reclaimer.removalSteps.Load(),
+		FileSyncs: s.io.syncs, FileBytes: s.io.writtenBytes, FilePaddingBytes: s.io.paddingBytes,
 		Waited:       scheduled.Waited,
 		SpilledBytes: s.reclaimer.spilledBytes, CopiedBytes: s.copier.copiedBytes, CheckedBytes: s.scrubber.checkedBytes,
 	}

@@ -45,6 +45,14 @@ func (o *Options) AimAt(client *admin.Client) (err error) {
 	return err
 }
 
+// Watch has each stage read the metrics of a cluster's storage nodes. It fails if they cannot be read now.
+func (o *Options) Watch(ctx context.Context, cluster *admin.Cluster) error {
+	nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(n admin.Node) bool { return n.Has(admin.Coordinator) })
+	o.ServerCounters = func(ctx context.Context) (Counters, error) { return ReadCounters(ctx, cluster, nodes) }
+	_, err := o.ServerCounters(ctx)
+	return err
+}
+
 // AimAt has a cluster's nodes follow the experiment, if all of them can.
 func (e *Experiment) AimAt(ctx context.Context, client *admin.Client) error {
 	e.Switches = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(e.Switches))), func(name string) bool { return name == Placebo })

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 )
@@ -51,6 +52,7 @@ func (s *Stage) absorb(other *Stage) {
 		}
 		s.Seconds[i].Vitals = s.Seconds[i].Vitals.beside(other.Seconds[i].Vitals)
 		s.Seconds[i].Slow += other.Seconds[i].Slow
-		s.Seconds[i].Slowest = slowestOf(slices.Concat(s.Seconds[i].Slowest, other.Seconds[i].Slowest), maxSlowest)
+		s.Seconds[i].Slowest = slowestOf(slices.Concat(s.Seconds[i].Slowest, other.Seconds[i].Slowest), keptOf(s.Seconds[i].Slow))
+		s.Seconds[i].Background = cmp.Or(s.Seconds[i].Background, other.Seconds[i].Background)
 	}
 }

@@ -50,7 +50,11 @@ type Options struct {
 
 	// ServerUsage, if set, gives the servers' totals so far.
 	ServerUsage func() Usage
-	Progress    io.Writer
+
+	// ServerCounters, if set, is called each second, so that the report can say what the servers did in the slowest.
+	ServerCounters func(context.Context) (Counters, error)
+
+	Progress io.Writer
 }
 
 func (o *Options) fillDefaults() {

@@ -54,6 +54,7 @@ type liveSecond struct {
 	rest, hot [classCount]liveHistogram
 	liveVitals
 	slowRequests
+	background *Background // Only watchServers uses it during a stage.
 }
 
 func newRecorder(timed time.Time, duration time.Duration) *recorder {
@@ -111,9 +112,7 @@ func (r *recorder) addTrail(t *trail, c class, due, ready, now time.Time) {
 		return
 	}
 	second.late[bucketOf(t.attempts[0].sent.Sub(ready))].Add(1)
-	if now.Sub(due) > SlowAfter {
-		second.addSlow(t, c, due, now)
-	}
+	second.addSlow(t, c, due, now)
 }
 
 func (r *recorder) addError(err error) {
@@ -157,6 +156,7 @@ func (r *recorder) fill(stage *Stage) {
 	stage.Failed, stage.Wrong, stage.Examples = r.failed, r.wrong, r.examples
 	for i := range r.seconds {
 		stage.Seconds = append(stage.Seconds, r.second(i))
+		stage.Seconds[i].Background = r.seconds[i].background
 	}
 }
 

@@ -49,7 +49,9 @@ type Second struct {
 	Vitals    Vitals
 
 	Slow    int64         `json:",omitempty"` // So many took over SlowAfter.
-	Slowest []SlowRequest `json:",omitempty"` // At most maxSlowest of those, the slowest first.
+	Slowest []SlowRequest `json:",omitempty"` // At most maxSlowest of those, the slowest first. If there are none, the slowest of all.
+
+	Background *Background `json:",omitempty"`
 }
 
 // Latency summarises some requests. Times are in milliseconds.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,7 +20,7 @@ const (
 	maxAttempts = 8   // Of a request with more, the first ones and the last are kept.
 )
 
-// SlowRequest is a request that took over SlowAfter. If it needed several calls, it has the attempts of all and the name of the last.
+// SlowRequest is a request that took over SlowAfter, or the slowest of its second. If it needed several calls, it has the attempts of all and the name of the last.
 type SlowRequest struct {
 	Due      time.Time     `json:"due"`
 	Took     time.Duration `json:"took_ns"`
@@ -88,17 +89,28 @@ type slowRequests struct {
 	mu      sync.Mutex
 	count   int64
 	slowest []SlowRequest
+	longest atomic.Int64 // The first of slowest took this long.
 }
 
 // addSlow describes only what it keeps, since an overloaded cluster makes every request slow.
 func (s *slowRequests) addSlow(t *trail, c class, due, now time.Time) {
+	took := now.Sub(due)
+	if took <= min(SlowAfter, time.Duration(s.longest.Load())) {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.count++
-	if at, _ := slices.BinarySearchFunc(s.slowest, SlowRequest{Took: now.Sub(due)}, slowerFirst); at < maxSlowest {
-		s.slowest = slices.Insert(s.slowest[:min(len(s.slowest), maxSlowest-1)], at, t.describe(c, due, now))
+	if took > SlowAfter {
+		s.count++
+	}
+	if at, _ := slices.BinarySearchFunc(s.slowest, SlowRequest{Took: took}, slowerFirst); at < maxSlowest {
+		s.slowest = slices.Insert(s.slowest, at, t.describe(c, due, now))[:keptOf(s.count)]
+		s.longest.Store(int64(s.slowest[0].Took))
 	}
 }
+
+// keptOf is how many requests a second describes, if so many took over SlowAfter.
+func keptOf(slow int64) int { return int(min(max(slow, 1), maxSlowest)) }
 
 func (s *slowRequests) slow() (count int64, slowest []SlowRequest) {
 	s.mu.Lock()
@@ -123,7 +135,7 @@ func (s *Stage) WriteSlowest(w io.Writer, from, to, most int) {
 	if count > 0 {
 		fmt.Fprintf(w, "%d requests took over %v. The slowest, with their attempts:\n", count, SlowAfter)
 	}
-	for _, r := range slowestOf(kept, most) {
+	for _, r := range slowestOf(kept, min(most, int(count))) {
 		fmt.Fprintf(w, "  due at %.2f s, %v\n", r.Due.Sub(s.Started).Seconds(), r)
 	}
 }

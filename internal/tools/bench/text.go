@@ -20,6 +20,7 @@ func (r *Report) WriteText(w io.Writer) {
 			fmt.Fprintf(table, "%s\t%d\t%.2f\t%.2f\t%.2f\t%.1f\t%s\t\n", l.Name, l.Requests, l.P50, l.P99, l.P999, l.Worst, l.Verdict())
 		}
 		table.Flush()
+		stage.writeSlowestSeconds(w, shownSlowest)
 		stage.WriteSlowest(w, 0, len(stage.Seconds), shownSlowest)
 		for _, line := range slices.Concat(stage.Examples, stage.Findings()) {
 			fmt.Fprintln(w, line)

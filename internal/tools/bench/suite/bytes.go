@@ -13,7 +13,7 @@ func writtenFor(cause string) string { return `partition_written_bytes{cause="` 
 
 // accountForBytes divides what the servers wrote to disk by its cause, for each request. What no
 // counter explains is the file system's own records, and the coordinators' logs.
-func accountForBytes(stage *bench.Stage, done counters) string {
+func accountForBytes(stage *bench.Stage, done bench.Counters) string {
 	requests, rest := float64(max(1, stage.Completed)), float64(stage.BytesWritten)
 	var parts []string
 	for _, cause := range []struct {

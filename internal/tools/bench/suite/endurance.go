@@ -62,7 +62,7 @@ func (t *trial) endure(shape bench.Shape, rate int, duration time.Duration) erro
 // figures that should stay level.
 func (t *trial) measureAtLength(g *bench.Generator, plan bench.Plan) *bench.Stage {
 	var probe syncProbe
-	var levels []counters // At the start of each second.
+	var levels []bench.Counters // At the start of each second.
 	stage := t.measureWhile(g, plan, func(ctx context.Context) error {
 		var probing sync.WaitGroup
 		defer probing.Wait()
@@ -88,14 +88,14 @@ func (t *trial) measureAtLength(g *bench.Generator, plan bench.Plan) *bench.Stag
 	t.say("%d seconds over %d ms; the first (second:p99:the probe's worst sync) %v", len(bad), badSecondMs, bad[:min(len(bad), 20)])
 	if len(levels) > 0 {
 		t.say("%s", compareSlowSeconds(stage, &probe, levels))
-		t.say("%s", accountForBytes(stage, levels[len(levels)-1].since(levels[0])))
+		t.say("%s", accountForBytes(stage, levels[len(levels)-1].Since(levels[0])))
 	}
 	t.say("%s", figures(stage))
 	return stage
 }
 
-func describePeriod(stage *bench.Stage, probe *syncProbe, from, to int, before, after counters) string {
-	s, done, resident := stage.Between(from, to), after.since(before), stage.ResidentBytes
+func describePeriod(stage *bench.Stage, probe *syncProbe, from, to int, before, after bench.Counters) string {
+	s, done, resident := stage.Between(from, to), after.Since(before), stage.ResidentBytes
 	return fmt.Sprintf("p99 %.1f, worst second %.1f, probe's worst %.1f ms; %.1f runs, debt %.0f MB, %.2f reads a request, compacted %.0f MB, disk %.0f MB, %d MiB, %.0f stalled%s",
 		s.All.P99, s.WorstSecond, probe.worstMs(from, to), after["partition_runs"]/max(1, after["partition_ranges"]),
 		after["partition_compaction_debt_bytes"]/1e6, done["stream_reads"]/float64(max(1, s.All.Requests)), done[writtenFor("compaction")]/1e6,

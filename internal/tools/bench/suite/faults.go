@@ -88,7 +88,7 @@ func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
 		if err != nil {
 			return err
 		}
-		var before counters
+		var before bench.Counters
 		var repair repairWatch
 		plan := bench.Plan{Rate: rate, Clients: faultClients, Warmup: time.Second, Duration: calmSeconds*time.Second + t.faultDuration}
 		stage := t.measureWhile(g, plan, func(ctx context.Context) error {
@@ -102,7 +102,7 @@ func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
 			return t.watch(ctx, func(status *admin.Status) { repair.observe(status, time.Since(struck)) })
 		})
 		t.keep(g, "", stage)
-		counted := t.count(victims...).since(before)
+		counted := t.count(victims...).Since(before)
 		calm, struck := stage.Between(0, calmSeconds-1), stage.Between(calmSeconds-1, len(stage.Seconds))
 		t.say("%s at %d/s: gap %.0f ms (%.0f before), p99 %.1f (%.1f before), %d retries, %d failed, %.0f hedges, %.0f log switches%s%s",
 			victims[0].ID, rate, struck.Gap, calm.Gap, struck.All.P99, calm.All.P99, stage.Retries, stage.Failed,

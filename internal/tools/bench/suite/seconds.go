@@ -23,7 +23,7 @@ var suspects = []struct {
 
 // compareSlowSeconds sets what happened in the slowest twentieth of the seconds beside the rest.
 // Samples has the counters at the start of each second.
-func compareSlowSeconds(stage *bench.Stage, probe *syncProbe, samples []counters) string {
+func compareSlowSeconds(stage *bench.Stage, probe *syncProbe, samples []bench.Counters) string {
 	var p99 []float64
 	var order []int
 	for second := range min(len(stage.Seconds), len(samples)-1) {

@@ -80,7 +80,7 @@ func (t *trial) overload(g *bench.Generator, plan bench.Plan) (stage *bench.Stag
 			}
 		})
 	})
-	n := t.count().since(before)
+	n := t.count().Since(before)
 	return stage, fmt.Sprintf("%d failovers, %.0f log switches, %.0f of %.0f reads hedged",
 		len(failovers), n["stream_log_switches"], n["stream_hedged_reads"], n["stream_reads"])
 }

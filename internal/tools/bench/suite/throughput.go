@@ -57,10 +57,10 @@ func depotsAtEachRate(t *trial) error {
 		if err := wait.Sleep(t.ctx, t.rest); err != nil {
 			return err
 		}
-		var before counters
+		var before bench.Counters
 		stage := t.measureWhile(g, t.plan(rate), func(context.Context) error { before = t.count(); return nil })
 		t.keep(g, fmt.Sprint("-", rate), stage)
-		t.say("%s", accountForBytes(stage, t.count().since(before)))
+		t.say("%s", accountForBytes(stage, t.count().Since(before)))
 		t.say("%s; p99 of the hot depot %.2f, of the rest %.2f", figures(stage), stage.Summary.Hot.P99, stage.Summary.Rest.P99)
 	}
 	return nil
@@ -111,10 +111,10 @@ func coldReads(misses float64) func(*trial) error {
 		if err != nil {
 			return err
 		}
-		var before counters
+		var before bench.Counters
 		stage := t.measureWhile(g, t.plan(coldRate), func(context.Context) error { before = t.count(); return nil })
 		t.keep(g, "", stage)
-		t.say("%s; %.2f extent reads a get", figures(stage), t.count().since(before)["extent_reads"]/float64(stage.Completed))
+		t.say("%s; %.2f extent reads a get", figures(stage), t.count().Since(before)["extent_reads"]/float64(stage.Completed))
 		return nil
 	}
 }
@@ -160,7 +160,7 @@ func churn(t *trial) error {
 	before, length := t.count(), seconds(t.churnDuration)
 	stage := g.Measure(bench.Plan{Rate: t.peak / 5, Duration: t.churnDuration})
 	t.keep(g, "", stage)
-	t.say("%s; %.0f writes stalled", figures(stage), t.count().since(before)["partition_stalled_writes"])
+	t.say("%s; %.0f writes stalled", figures(stage), t.count().Since(before)["partition_stalled_writes"])
 	span := min(60, length/3)
 	for _, from := range []int{span, length - span} {
 		part, resident := stage.Between(from, from+span), stage.ResidentBytes

@@ -1,20 +1,17 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -199,44 +196,14 @@ func (t *trial) watch(ctx context.Context, look func(*admin.Status)) error {
 	return nil
 }
 
-// counters are the nodes' metrics, each summed over nodes, without prefix or suffix. A bare name
-// is summed over its labels too.
-type counters map[string]float64
-
 // count reads the metrics of the storage nodes but those given.
-func (t *trial) count(except ...admin.Node) counters {
-	sums, client := counters{}, http.Client{Timeout: 10 * time.Second}
-	for _, n := range t.admin.Cluster.With(admin.Partition) {
-		if slices.ContainsFunc(except, func(other admin.Node) bool { return other.ID == n.ID }) {
-			continue
-		}
-		response, err := client.Get(strings.TrimSuffix(n.Admin, "/") + "/metrics")
-		t.note(err)
-		if err != nil {
-			continue
-		}
-		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-			if line, ours := strings.CutPrefix(lines.Text(), "strake_"); ours || strings.HasPrefix(line, "go_gc_") {
-				value, _ := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
-				series, end := line[:max(0, strings.LastIndexByte(line, ' '))], strings.IndexAny(line, "{ ")
-				name := strings.TrimSuffix(line[:end], "_total")
-				sums[name] += value
-				if labels := series[end:]; labels != "" {
-					sums[name+labels] += value
-				}
-			}
-		}
-		response.Body.Close()
-	}
+func (t *trial) count(except ...admin.Node) bench.Counters {
+	nodes := slices.DeleteFunc(t.admin.Cluster.With(admin.Partition), func(n admin.Node) bool {
+		return slices.ContainsFunc(except, func(other admin.Node) bool { return other.ID == n.ID })
+	})
+	sums, err := bench.ReadCounters(context.Background(), t.admin.Cluster, nodes)
+	t.note(err)
 	return sums
-}
-
-func (c counters) since(before counters) counters {
-	change := counters{}
-	for name := range c {
-		change[name] = c[name] - before[name]
-	}
-	return change
 }
 
 // figures describes a stage in a few words.
