@@ -94,3 +94,11 @@ Each failed once, in a whole run beside other work at a load of over 100.
 Each delete of a container raises a minimum version that all of the account's containers in that range share. By reading, `Place.Execute` then looks the version up and tries again, 16 times, and a stream of deletes can win every round.
 One client that created and deleted a container in a loop made 1 of 1,358 uploads to another container fail on 0.8.0, and none of 1,321 on this build, whose loop is the same. Changes of properties, policies or accounts made none fail. The answer is retryable, and nothing is lost.
 An earlier try at the 50 runs failed 40 times. Its disk of 8 GB was too small for twenty cores' worth of clusters, and its logs have this refusal once too.
+
+## A tail that the seal did not always keep
+
+`TestAReplayStopsReadingATailOnceItHasBeenGivenUp` panicked in 33 runs of 200 under the race detector, and in 23 of 200 at 82e5cbd1, when the old log was gone before it had been seen to shrink.
+A fence does not wait for a node that is called unreachable. The old owner's report and the sound replica's were a fraction of a millisecond apart, and when the sound one came first the log was rightly sealed without the tail. The range then served within 7 ms, and the test had missed its case.
+
+We first took a missing extent for a truncation, which passed 200 runs of 200. A second reader refused that, since a run that missed the case would have passed.
+The sound replica is now 10 ms from the leader, as in [the bug's own script](lone-tail-stalls-failover.md), and a missed case fails. It passed 260 runs of 260 with the detector, and without the fix it fails 10 of 10.

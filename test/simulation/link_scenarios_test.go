@@ -107,13 +107,25 @@ func TestAReplayStopsReadingATailOnceItHasBeenGivenUp(t *testing.T) {
 		large := order{Padding: 2 * smallPacketBytes}
 		c.mustWriteWith(0, large)
 		old := c.rangeOf(ledgerKey(0))
-		log, second := must(ask(c, stream.OpenLogs, stream.SetID(old.ID)))[0].ID, c.logReplicas(old)[0]
+		log, others := must(ask(c, stream.OpenLogs, stream.SetID(old.ID)))[0].ID, c.logReplicas(old)
+		second, third := others[0], others[1]
+		// A fence does not wait for an ailing node, so the seal has the owner's tail only if the owner answers first.
+		c.network.SetLatency(func(from, to string) time.Duration {
+			if from == third.addr && to == c.leaders.addr() {
+				return 10 * time.Millisecond
+			}
+			return c.latency(from, to)
+		})
 		pending := c.amidWrite(c.sendingOnce(0), large, func() {
 			c.network.Block(partialCuts(old.Owner.Addr)["large packets from it"])
 			c.network.Isolate(second.addr)
 		})
 		for began, longest := time.Now(), int64(0); ; time.Sleep(10 * time.Millisecond) {
-			length := must(ask(c, stream.Locate, []stream.ExtentID{log}))[0].Length
+			found := must(ask(c, stream.Locate, []stream.ExtentID{log}))
+			if len(found) == 0 {
+				c.Fatal("the log is gone, and was not seen to lose its tail")
+			}
+			length := found[0].Length
 			if length < longest {
 				break
 			} else if longest = length; time.Since(began) > maxGap {
