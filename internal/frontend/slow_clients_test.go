@@ -210,3 +210,61 @@ func TestBatchesAreCountedWithTheirCopies(t *testing.T) {
 		}
 	})
 }
+
+// crawl passes on its first bytes at once, and then 5 kB a second.
+type crawl struct {
+	ctx   context.Context
+	from  io.Reader
+	quick int
+}
+
+func (c *crawl) Read(b []byte) (int, error) {
+	if c.quick > 0 {
+		n, err := c.from.Read(b[:min(len(b), c.quick)])
+		c.quick -= n
+		return n, err
+	}
+	if err := wait.Sleep(c.ctx, time.Second); err != nil {
+		return 0, err
+	}
+	return c.from.Read(b[:min(len(b), 5000)])
+}
+
+func (s *site) put(ctx context.Context, target string, body io.Reader, length int) (status int) {
+	request := must.Get(http.NewRequestWithContext(ctx, http.MethodPut, target, body))
+	request.ContentLength = int64(length)
+	request.Header.Set("x-ms-blob-type", "BlockBlob")
+	response, err := s.stale.Do(request)
+	if err != nil {
+		return 0
+	}
+	response.Body.Close()
+	return response.StatusCode
+}
+
+func TestUploadsThatBeginTogetherAndThenCrawlShutOutNoOther(t *testing.T) {
+	large := noise(4 << 20)
+	for _, quick := range []int{8000, 100_000} {
+		atSite(t, func(s *site) {
+			s.withMemory(128 << 20)
+			signature := s.accountSignature(0)
+			ctx, stop := context.WithCancel(s.Context())
+			var crowd sync.WaitGroup
+			defer crowd.Wait()
+			defer stop()
+			for i := range 200 {
+				crowd.Go(func() {
+					s.put(ctx, fmt.Sprint(blobURL, "box/", i, "?", signature), &crawl{ctx, bytes.NewReader(large), quick}, len(large))
+				})
+			}
+			for range 10 {
+				time.Sleep(2 * time.Second)
+				began := time.Now()
+				s.expect(http.StatusCreated, "PUT "+blobURL+"box/other?"+signature, string(large[:1<<20]), asBlock...)
+				if took := time.Since(began); took > 3*time.Second {
+					s.Errorf("beside uploads that crawl after %d bytes, another took %s", quick, took)
+				}
+			}
+		})
+	}
+}

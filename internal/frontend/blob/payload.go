@@ -122,12 +122,8 @@ func takeIn(c *call, p *payload, commit func(blob.Body) error) error {
 // upload reads a payload, and sends ahead all but its last chunk. The caller releases the memory of that one.
 func (c *call) upload(p *payload, chunks *chunker) (body blob.Body, memory admission.Permit, err error) {
 	var ahead *sender
-	for ctx := c.r.Context(); err == nil; ctx = c.r.FreshContext() {
-		var length int64
-		length, memory, err = chunks.claim(ctx, body.Uploaded)
-		if err == nil {
-			body.Last, err = chunks.fill(p, length)
-		}
+	for err == nil {
+		body.Last, memory, err = chunks.next(c, p, body.Uploaded)
 		if err != nil || body.Len() == p.length {
 			break
 		}
