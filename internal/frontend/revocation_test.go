@@ -115,6 +115,9 @@ func (r staleRouter) Execute(ctx context.Context, command *partition.Command, re
 	if before := r.beforeStaleSends.Load(); before != nil {
 		(*before)(request)
 	}
+	if ctx.Err() != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "the request has had its time")
+	}
 	return r.site.Execute(ctx, command, request)
 }
 

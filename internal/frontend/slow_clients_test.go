@@ -230,9 +230,11 @@ func (c *crawl) Read(b []byte) (int, error) {
 	return c.from.Read(b[:min(len(b), 5000)])
 }
 
-func (s *site) put(ctx context.Context, target string, body io.Reader, length int) (status int) {
-	request := must.Get(http.NewRequestWithContext(ctx, http.MethodPut, target, body))
+// stream sends a body as it is read, and returns the status, or zero if there is no answer.
+func (s *site) stream(ctx context.Context, method, target string, body io.Reader, length int) (status int) {
+	request := must.Get(http.NewRequestWithContext(ctx, method, target, body))
 	request.ContentLength = int64(length)
+	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("x-ms-blob-type", "BlockBlob")
 	response, err := s.stale.Do(request)
 	if err != nil {
@@ -254,7 +256,7 @@ func TestUploadsThatBeginTogetherAndThenCrawlShutOutNoOther(t *testing.T) {
 			defer stop()
 			for i := range 200 {
 				crowd.Go(func() {
-					s.put(ctx, fmt.Sprint(blobURL, "box/", i, "?", signature), &crawl{ctx, bytes.NewReader(large), quick}, len(large))
+					s.stream(ctx, http.MethodPut, fmt.Sprint(blobURL, "box/", i, "?", signature), &crawl{ctx, bytes.NewReader(large), quick}, len(large))
 				})
 			}
 			for range 10 {
@@ -267,4 +269,31 @@ func TestUploadsThatBeginTogetherAndThenCrawlShutOutNoOther(t *testing.T) {
 			}
 		})
 	}
+}
+
+// stall is an empty part of a body, which takes that long.
+type stall time.Duration
+
+func (s stall) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(s))
+	return 0, io.EOF
+}
+
+func TestASmallBodyThatStallsIsStillStored(t *testing.T) {
+	atSite(t, func(s *site) {
+		signature := s.accountSignature(0)
+		for _, size := range []int{100, 8000, 16 << 10, 20 << 10} {
+			text := strings.Repeat("x", size)
+			for _, w := range []struct{ method, target, body string }{
+				{"PUT", blobURL + "box/small?", text},
+				{"PUT", tableURL + "rows(PartitionKey='p',RowKey='0')?", `{"V":"` + text + `"}`},
+				{"POST", queueURL + "jobs/messages?", "<QueueMessage><MessageText>" + text + "</MessageText></QueueMessage>"},
+			} {
+				body := io.MultiReader(strings.NewReader(w.body[:50]), stall(13*time.Second), strings.NewReader(w.body[50:]))
+				if status := s.stream(s.Context(), w.method, w.target+signature, body, len(w.body)); status/100 != 2 {
+					s.Errorf("%s %s of %d bytes got %d", w.method, w.target, len(w.body), status)
+				}
+			}
+		}
+	})
 }

@@ -87,7 +87,7 @@ It now waits with the whole description, and puts the stale one back before it a
 Each failed once, in a whole run beside other work at a load of over 100.
 
 - `TestAccess`, on nodes with the race detector, read a download of 48 MiB before it finished an upload that it had begun earlier. The upload got 503. With a pause of 13 s it does so every time, on 0.8.0 too.
-  By reading, the time limit of a small upload counts from its head, and only a larger one has it renewed as its last byte arrives. That is safe and can be retried, but it hurts clients on poor links, and it has not been mended. The test now finishes the upload first, and asserts the same.
+  That was a bug, [stalled-small-body](stalled-small-body.md). The test now finishes the upload first, and asserts the same.
 - `TestDemo` had printed that all its checks passed when its limit of 90 s ended it. It was not changed.
 
 `TestAccess` was then run 50 times, and failed once in another way, which has not been mended. A write got 503 with "names are being deleted faster than they can be looked up".

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/admission"
+	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
@@ -148,7 +149,7 @@ func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) 
 		return err
 	}
 	switch {
-	case p.length <= unreservedBytes:
+	case p.length <= unreservedBytes && c.r.ContentLength <= httpd.SmallBodyBytes: // A body so short came before the time limit began.
 	case body.Uploaded == 0: // What is read of a long source, or of one outside, counts as arriving.
 		c.r.RenewFromArrival()
 	default:
