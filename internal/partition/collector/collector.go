@@ -22,8 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"strake/internal/partition"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
@@ -66,10 +64,9 @@ type Collector struct {
 	interrupt atomic.Pointer[context.CancelFunc] // Of the latest collection.
 
 	// Guarded by turn.
-	expiryErr   error              // Of a row that the running collection could not expire.
-	moves       moves              // The last round of an evacuation.
-	copying     singleflight.Group // Those that are under way.
-	borrowed    bool               // It writes in the disks' reserves.
+	expiryErr   error // Of a row that the running collection could not expire.
+	moves       moves // The last round of an evacuation.
+	borrowed    bool  // It writes in the disks' reserves.
 	uploads     uploadMeter
 	copiedBytes atomic.Int64 // What it has itself written to the blob stream.
 	overtakenAt atomic.Int64 // The uploads, in all, at which the running collection has fallen behind.
@@ -133,7 +130,7 @@ func (c *Collector) collect(ctx context.Context, thorough bool, rewrite rewriter
 // pauseTimeout is well within the time that a backup waits for a snapshot.
 const pauseTimeout = 30 * time.Second
 
-// Pause calls f while no collection runs. It ends those that keep it waiting, whose work so far is kept.
+// Pause calls f while no collection runs. It ends those that keep it waiting, which lose at most one round of their work.
 func (c *Collector) Pause(ctx context.Context, f func() error) error {
 	waiting, stop := context.WithCancel(ctx)
 	var impatient sync.WaitGroup

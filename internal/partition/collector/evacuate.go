@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
+	"maps"
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -18,13 +19,18 @@ import (
 )
 
 const (
-	rowsInFlight = 4
+	// Spans are copied in the order in which they lie, a batch to an append. One that is written in the disks' reserves is shorter, since little may fit there.
+	batchBytes, borrowedBatchBytes = 1 << 20, 64 << 10
+	batchesInFlight                = 4
+
+	// So many rows are pointed at their copies at once, and share the log's appends.
+	rowsInFlight = 256
 
 	// A range remembers its last round of moves until its next collection. One of more than so many is followed by another at once.
 	fewMoves = 256
 )
 
-// move is the rewriting of some live bytes. They are copied once, when the first row needs them.
+// move is the rewriting of some live bytes. They are copied once, however many rows need them.
 type move struct {
 	from stream.Span
 	to   atomic.Pointer[stream.Span] // Nil until the copy is durable.
@@ -54,7 +60,7 @@ func (m moves) forward(span stream.Span) (stream.Span, bool) {
 }
 
 // empty moves the live bytes out of the chosen extents, after which a later collection finds those unused.
-// Each round moves as many spans as there is memory for.
+// Each round moves as many spans as there is memory for, and no more than an interruption may waste.
 func (c *Collector) empty(ctx context.Context, chosen map[stream.ExtentID]bool, borrowed bool) (emptied bool, err error) {
 	if len(chosen) == 0 {
 		c.moves = nil
@@ -62,20 +68,21 @@ func (c *Collector) empty(ctx context.Context, chosen map[stream.ExtentID]bool, 
 	}
 	c.borrowed = borrowed
 	for {
-		planned, err := c.planRound(ctx, chosen)
+		round, err := c.planRound(ctx, chosen)
 		copied := c.copiedBytes.Load()
-		if err == nil && planned > 0 {
-			err = c.evacuate(ctx)
+		if err == nil && len(round.spans) > 0 {
+			err = c.copyAll(ctx)
+			err = cmp.Or(err, c.relocateAll(ctx)) // What has been copied is kept, though the rest has failed.
 		}
-		if err != nil || planned <= fewMoves || c.copiedBytes.Load() == copied {
+		if err != nil || round.leftOut == nil && len(round.spans) <= fewMoves || c.copiedBytes.Load() == copied {
 			return true, err
 		}
 	}
 }
 
-// planRound replaces c.moves, and returns their number.
-func (c *Collector) planRound(ctx context.Context, chosen map[stream.ExtentID]bool) (int, error) {
-	round := plan{limit: max(minMoves, c.config.Memory.maxMoves)}
+// planRound replaces c.moves.
+func (c *Collector) planRound(ctx context.Context, chosen map[stream.ExtentID]bool) (*plan, error) {
+	round := &plan{limit: max(minMoves, c.config.Memory.maxMoves)}
 	err := c.config.Rows.Sweep(ctx, func(_ []byte, row partition.Row) error {
 		for _, span := range row.Spans {
 			if chosen[span.Extent] {
@@ -87,25 +94,76 @@ func (c *Collector) planRound(ctx context.Context, chosen map[stream.ExtentID]bo
 	if err == nil {
 		c.moves = round.moves(c.moves, func(id stream.ExtentID) bool { return !chosen[id] && c.config.Set.Lists(id) })
 	}
-	return len(round.spans), err
+	return round, err
 }
 
 func once() (again bool) { return false }
 
-// evacuate carries out c.moves.
-func (c *Collector) evacuate(ctx context.Context) error {
+// batches divides the moves that have yet to be made, in the order in which they lie.
+func (m moves) batches(mostBytes int64) (batches [][]*move) {
+	room := int64(0)
+	for _, id := range slices.Sorted(maps.Keys(m)) {
+		for _, next := range m[id] {
+			if next.to.Load() != nil {
+				continue
+			}
+			stored := stream.StoredBytes(next.from.Length)
+			if stored > room {
+				batches, room = append(batches, nil), mostBytes
+			}
+			last := &batches[len(batches)-1]
+			*last, room = append(*last, next), room-stored
+		}
+	}
+	return batches
+}
+
+// copyAll makes the copies of c.moves.
+func (c *Collector) copyAll(ctx context.Context) error {
+	mostBytes := int64(batchBytes)
+	if c.borrowed {
+		mostBytes = borrowedBatchBytes
+	}
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(batchesInFlight)
+	for _, batch := range c.moves.batches(mostBytes) {
+		copies.Go(func() error { return c.copyBatch(ctx, batch) })
+	}
+	return copies.Wait()
+}
+
+func (c *Collector) copyBatch(ctx context.Context, batch []*move) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	from := make([]stream.Span, len(batch))
+	for i, m := range batch {
+		from[i] = m.from
+	}
+	payloads, err := c.config.Streams.ReadSpans(client.WithClass(ctx, c.class), from)
+	if err != nil {
+		return err
+	}
+	copies, err := c.config.Blobs.Rewrite(ctx, payloads, c.borrowed)
+	for i, to := range copies {
+		c.copiedBytes.Add(to.Length)
+		c.config.Copied.Add(to.Length)
+		batch[i].to.Store(&to)
+	}
+	return err
+}
+
+// relocateAll points the rows at the copies that have been made.
+func (c *Collector) relocateAll(ctx context.Context) error {
 	rows, ctx := errgroup.WithContext(ctx)
 	rows.SetLimit(rowsInFlight)
+	copied := func(span stream.Span) bool { _, ok := c.moves.forward(span); return ok }
 	err := c.config.Rows.Sweep(ctx, func(key []byte, row partition.Row) error {
-		var needed []*move
-		for _, span := range row.Spans {
-			if found := c.moves.covering(span); found != nil {
-				needed = append(needed, found)
-			}
-		}
-		if len(needed) > 0 {
+		if slices.ContainsFunc(row.Spans, copied) {
 			key := bytes.Clone(key)
-			rows.Go(func() error { return c.moveRow(ctx, key, needed) })
+			rows.Go(func() error {
+				return c.config.Rows.Run("relocate", key, func(tx partition.Tx) error { return c.moves.relocate(tx, key) })
+			})
 		}
 		return ctx.Err()
 	}, once)
@@ -119,42 +177,6 @@ func (c *Collector) class() admission.Class {
 		return admission.Bulk
 	}
 	return admission.Compaction
-}
-
-func (c *Collector) moveRow(ctx context.Context, key []byte, needed []*move) error {
-	for _, m := range needed {
-		if err := c.copyOnce(ctx, m); err != nil {
-			return err
-		}
-	}
-	return c.config.Rows.Run("relocate", key, func(tx partition.Tx) error { return c.moves.relocate(tx, key) })
-}
-
-func (c *Collector) copyOnce(ctx context.Context, m *move) error {
-	_, err, _ := c.copying.Do(fmt.Sprint(m.from), func() (any, error) { return nil, c.copyUnlessCopied(ctx, m) })
-	return err
-}
-
-func (c *Collector) copyUnlessCopied(ctx context.Context, m *move) error {
-	if m.to.Load() != nil {
-		return nil
-	}
-	data, err := c.config.Streams.Read(client.WithClass(ctx, c.class), nil, m.from, 0, m.from.Length)
-	if err != nil {
-		return err
-	}
-	write := c.config.Blobs.Write
-	if c.borrowed {
-		write = c.config.Blobs.WriteToReserve
-	}
-	to, err := write(ctx, data)
-	if err != nil {
-		return err
-	}
-	c.copiedBytes.Add(to.Length)
-	c.config.Copied.Add(to.Length)
-	m.to.Store(&to)
-	return nil
 }
 
 // relocate reads the row afresh, since it may have changed while its spans were copied.

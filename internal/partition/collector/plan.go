@@ -7,6 +7,9 @@ import (
 	"strake/internal/stream"
 )
 
+// maxRoundBytes bounds what is copied before any row is pointed at it.
+const maxRoundBytes = 256 << 20
+
 // plan gathers the first of the spans that are to be moved, in the order of their extents and offsets.
 type plan struct {
 	limit   int
@@ -45,7 +48,10 @@ func (p *plan) merge() {
 			disjoint = append(disjoint, span)
 		}
 	}
-	kept := min(len(disjoint), p.limit)
+	kept := 0
+	for bytes := int64(0); kept < min(len(disjoint), p.limit) && bytes < maxRoundBytes; kept++ {
+		bytes += disjoint[kept].Length
+	}
 	if kept > 0 && p.leftOut != nil && startsWithin(*p.leftOut, disjoint[kept-1]) { // The two must be moved together.
 		kept--
 	}

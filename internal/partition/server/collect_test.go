@@ -1,12 +1,15 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"strake/internal/partition"
 	"strake/internal/partition/collector"
@@ -188,6 +191,67 @@ func TestANewOwnerOfManyBlobsSoonCollects(t *testing.T) {
 		b.must(r.write(func(tx partition.Tx) { tx.Delete(key) }))
 		if time.Sleep(3 * tickInterval); r.set.Lists(spans[0].Extent) {
 			t.Error("an extent that no row needs is still listed")
+		}
+	})
+}
+
+// putBlobs stores so many blobs, each in a row of its own, and returns how long that took.
+func (b *bench) putBlobs(r *Range, from, to int, content func(i int) []byte) time.Duration {
+	began := time.Now()
+	var clients errgroup.Group
+	clients.SetLimit(128)
+	for i := from; i < to; i++ {
+		clients.Go(func() error {
+			return r.runInternal("put", blobKey(i), func(tx partition.Tx) error {
+				span, err := tx.WriteBlob(content(i))
+				tx.Lock(keys.Boundary(blobKey(i)))
+				tx.Put(blobKey(i), partition.Row{Spans: []stream.Span{span}})
+				return err
+			})
+		})
+	}
+	b.must(clients.Wait())
+	return time.Since(began)
+}
+
+func blobKey(i int) []byte { return keys.AppendRow(fmt.Append(nil, "tenant/", i), "head") }
+
+// expectBlob returns where it lies.
+func (b *bench) expectBlob(r *Range, i int, want []byte) (span stream.Span) {
+	b.Helper()
+	b.must(r.runInternal("get", nil, func(tx partition.Tx) error {
+		row, _, err := tx.Get(blobKey(i))
+		span = row.Spans[0]
+		return err
+	}))
+	if data, err := b.server.config.Streams.Read(b.Context(), nil, span, 0, span.Length); !bytes.Equal(data, want) {
+		b.Fatalf("blob %d has %d bytes that are not its own: %v", i, len(data), err)
+	}
+	return span
+}
+
+func numbered(i int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%04d ", i), 1000) }
+
+func TestTheCollectorMovesSmallBlobsAsFastAsClientsWriteThem(t *testing.T) {
+	const blobs = 4000
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		b.slowDisks(5 * time.Millisecond)
+		written := b.putBlobs(r, 0, blobs, numbered)
+		b.must(r.write(func(tx partition.Tx) {
+			for i := 0; i < blobs; i += 2 {
+				tx.Delete(blobKey(i))
+			}
+		}))
+		r.blobs.Roll()
+		time.Sleep(100 * time.Millisecond)
+		began := time.Now()
+		b.must(r.collector.Collect(b.Context(), true))
+		if took, moved := time.Since(began), b.server.Stats().CollectedBytes/5000; moved < blobs/4 || took > written {
+			t.Errorf("%d blobs were written in %s, and %d were moved in %s", blobs, written, moved, took)
+		}
+		for i := 1; i < blobs; i += 2 {
+			b.expectBlob(r, i, numbered(i))
 		}
 	})
 }

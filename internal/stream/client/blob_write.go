@@ -30,34 +30,42 @@ type blobAttempt struct {
 	transfer time.Duration // For its own bytes, and those ahead of it.
 }
 
-// Write durably appends payload. An attempt that fails or loses leaves only garbage.
-func (w *BlobWriter) Write(ctx context.Context, payload []byte) (stream.Span, error) {
-	return w.write(ctx, w.rewrites, payload, admission.Command, w.stockOne)
-}
-
-// WriteForRequest is Write, but does not wait long for an extent. A command that outlasted its
-// request would leave the sender unable to tell that nothing was applied.
+// WriteForRequest durably appends payload. An attempt that fails or loses leaves only garbage. It does not wait long
+// for an extent, since a command that outlasted its request would leave the sender unable to tell that nothing was applied.
 func (w *BlobWriter) WriteForRequest(ctx context.Context, payload []byte) (stream.Span, error) {
-	return w.write(ctx, w.requests, payload, admission.Command, w.awaitExtent)
-}
-
-// WriteToReserve is Write, within Set.Borrow. It joins no group, which might not fit where its parts would.
-func (w *BlobWriter) WriteToReserve(ctx context.Context, payload []byte) (stream.Span, error) {
-	return w.write(ctx, newBlobGroups(make(turns, 1)), payload, stream.ReserveClass, w.stockOne)
-}
-
-func (w *BlobWriter) stockOne(ctx context.Context) error { return w.stock(ctx, 1) }
-
-func (w *BlobWriter) write(ctx context.Context, groups *blobGroups, payload []byte, class admission.Class, restock func(context.Context) error) (stream.Span, error) {
-	start, err := groups.write(ctx, payload, func(ctx context.Context, payloads ...[]byte) (stream.Position, error) {
-		write := blobWrite{writer: w, payloads: payloads, class: class, restock: restock, ended: wait.NewSignal()}
+	start, err := w.requests.write(ctx, payload, func(ctx context.Context, payloads ...[]byte) (stream.Position, error) {
+		write := blobWrite{writer: w, payloads: payloads, class: admission.Command, restock: w.awaitExtent, ended: wait.NewSignal()}
 		return write.run(ctx)
 	})
 	if err != nil {
 		return stream.Span{}, err
 	}
+	return w.wrote(start, payload), nil
+}
+
+// Rewrite durably appends payloads as one, and waits for an extent if it must. It may use the disks' reserves within Set.UseReserve.
+func (w *BlobWriter) Rewrite(ctx context.Context, payloads [][]byte, toReserve bool) ([]stream.Span, error) {
+	write := blobWrite{writer: w, payloads: payloads, class: admission.Command, restock: w.stockOne, ended: wait.NewSignal()}
+	if toReserve {
+		write.class = stream.ReserveClass
+	}
+	at, err := write.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	spans := make([]stream.Span, len(payloads))
+	for i, payload := range payloads {
+		spans[i] = w.wrote(at, payload)
+		at.Offset = spans[i].End()
+	}
+	return spans, nil
+}
+
+func (w *BlobWriter) stockOne(ctx context.Context) error { return w.stock(ctx, 1) }
+
+func (w *BlobWriter) wrote(at stream.Position, payload []byte) stream.Span {
 	w.written.Add(int64(len(payload)))
-	return stream.Span{Extent: start.Extent, Offset: start.Offset, Length: int64(len(payload))}, nil
+	return stream.Span{Extent: at.Extent, Offset: at.Offset, Length: int64(len(payload))}
 }
 
 // run returns where the first payload begins, once all are durable.

@@ -44,7 +44,7 @@ type BlobWriter struct {
 
 	written atomic.Int64
 
-	requests, rewrites *blobGroups // They are apart because they wait differently for an extent.
+	requests *blobGroups
 
 	mu       sync.Mutex
 	open     []*blobExtent // The outgoing ones come last.
@@ -69,7 +69,7 @@ type blobExtent struct {
 // there may be no manager when the first comes.
 func (s *Set) OpenBlobs() *BlobWriter {
 	w := &BlobWriter{set: s, allocating: wait.NewSlots(1), unsealed: map[*blobExtent]bool{}}
-	w.requests, w.rewrites = newBlobGroups(s.client.blobTurns), newBlobGroups(make(turns, 1))
+	w.requests = newBlobGroups(s.client.blobTurns)
 	go w.allocateAhead(1)
 	go w.replaceStale()
 	return w

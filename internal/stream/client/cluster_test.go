@@ -165,3 +165,12 @@ func (c *cluster) harm(how, node string, by time.Duration) {
 		c.Fatalf("there is no command %q", how)
 	}
 }
+
+// Write is Rewrite for one payload.
+func (w *BlobWriter) Write(ctx context.Context, payload []byte) (stream.Span, error) {
+	spans, err := w.Rewrite(ctx, [][]byte{payload}, false)
+	if err != nil {
+		return stream.Span{}, err
+	}
+	return spans[0], nil
+}
