@@ -16,4 +16,4 @@ most clocks all find it old. A step of the calendar can then delay a delete, but
 ## Measured
 
 On three nodes that shared eight cores, one run each deleted 57,000 rows a second with 100 rows to a partition key, and 9,700 with one. Two billion rows that live for 90 days need 260.
-What a pass over a large table costs its other requests has not been measured. A new leader starts each pass again.
+What a pass over a large table costs its other requests has not been measured. A pass now [takes several ranges at once, and outlasts its leader](bugs/expiry-deletes-eight.md).

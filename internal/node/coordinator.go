@@ -52,8 +52,9 @@ func (p *process) addCoordinator() error {
 		nodeRecords, notebook := dashboard.NewNodeRecords(), new(dashboard.Notebook)
 		migration := migrations.Standby(streamStandby)
 		var decision account.Decision
+		bookmarks := account.NewBookmarks()
 		var pulse func()
-		followers := []coordinator.Follower{migration, rangeStandby, register, &decision, nodeRecords, notebook}
+		followers := []coordinator.Follower{migration, rangeStandby, register, &decision, bookmarks, nodeRecords, notebook}
 		return coordinator.Standby{Pulse: func() { pulse() }, Settle: ranges.Settle, Followers: followers, Lead: func(term coordinator.Term) error {
 			detector.Start(term)
 			migration.Lead(term)
@@ -77,7 +78,8 @@ func (p *process) addCoordinator() error {
 				streamManager.EndLoss()
 				return ranges.LeastVersion()
 			})
-			go p.watchAccounts(term, migration, reopener, recording)
+			bookmarks.Lead(term.Submit)
+			go p.watchAccounts(term, migration, reopener, bookmarks, recording)
 			return nil
 		}}
 	}
@@ -99,7 +101,7 @@ func (p *process) addCoordinator() error {
 
 // watchAccounts enforces their quotas, their expiry rules and the replacement of their keys until
 // the term ends, once their rows have the present format.
-func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Standby, reopener *account.Reopener, recorder *dashboard.Recorder) {
+func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Standby, reopener *account.Reopener, bookmarks *account.Bookmarks, recorder *dashboard.Recorder) {
 	term := leading.Context()
 	executor := p.adminClient().Executor(term)
 	if migration.Finish(leading, executor) != nil {
@@ -116,7 +118,8 @@ func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Sta
 	go courier.Run(term)
 	go site.Linker{Executor: executor, Courier: courier, Frontends: p.frontends, Log: p.log.With("role", "linker")}.Run(term)
 	go account.Revoker{Executor: executor, Log: p.log.With("role", "revoker")}.Run(term)
-	go account.Lifecycle{Executor: executor, Format: p.format, Log: p.log.With("role", "lifecycle")}.Run(term)
+	servers := func(ctx context.Context) int { return len(p.frontends(ctx)) }
+	go account.Lifecycle{Executor: executor, Format: p.format, Servers: servers, Bookmarks: bookmarks, Log: p.log.With("role", "lifecycle")}.Run(term)
 	go events.Trimmer{Executor: executor, Format: p.format, Forwarded: site.Forwarded, Log: p.log.With("role", "events")}.Run(term)
 	go events.FeedCloser{Executor: executor, Log: p.log.With("role", "events")}.Run(term)
 }

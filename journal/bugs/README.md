@@ -569,6 +569,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [crawling-uploads-block-others](crawling-uploads-block-others.md) | Two hundred uploads that began together and then crawled shut out all others of over 256 KiB. | fixed |
 | [stalled-small-body](stalled-small-body.md) | An upload of 8 to 16 KiB whose body stalled for over 7 s got 503. | fixed |
 | [collector-moves-four](collector-moves-four.md) | A server moved four blobs at a time, so garbage came 37 times as fast as it went. | fixed |
+| [expiry-deletes-eight](expiry-deletes-eight.md) | An expiry rule deleted eight blobs at a time in the whole cluster, and a new leader began again. | fixed |
 | [sync-time-has-fractions](sync-time-has-fractions.md) | A blob that the secondary lacked could seem older than the Last Sync Time that a command gave. | fixed |
 | [feed-repeats-change](feed-repeats-change.md) | The change feed had a change twice after a failure of over an hour, or after a restore. | fixed |
 | [sweep-wakes-in-vain](sweep-wakes-in-vain.md) | With several loops, a request to a silent owner could sleep through its deadline. | fixed |

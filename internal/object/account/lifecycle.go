@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 	"strake/internal/wait"
 )
 
@@ -20,18 +24,23 @@ const (
 	maxPassInterval = 24 * time.Hour
 )
 
-// Lifecycle applies the accounts' expiry rules. The leading coordinator runs one. It stores
-// nothing, so a new leader begins every pass again.
+// Lifecycle applies the accounts' expiry rules. The leading coordinator runs one. It only directs the work: each
+// step finds what is due at a range's owner, and a pass takes as many ranges at a time as there are servers.
 type Lifecycle struct {
-	Executor partition.Executor
-	Format   *format.Gate // Nil for the newest.
-	Log      *slog.Logger
+	Executor  partition.Executor
+	Format    *format.Gate              // Nil for the newest.
+	Servers   func(context.Context) int // Nil for one.
+	Bookmarks *Bookmarks                // Nil if a new leader is to begin every pass again.
+	Log       *slog.Logger
 }
 
 // rule is one for a container's blobs, or for a table's entities. It is comparable.
 type rule interface {
 	ages() []time.Duration
 	describe() (deletes string, where []any)
+
+	// divide returns the places at which further ranges begin, of those that can be swept side by side.
+	divide(ctx context.Context, s sweeper) ([][]byte, error)
 
 	// sweep takes one step from a place, and returns where to go on. That is empty at first and at last.
 	sweep(ctx context.Context, s sweeper, from []byte) (next []byte, deleted int64, err error)
@@ -40,9 +49,22 @@ type rule interface {
 // sweeper is what a step works with.
 type sweeper struct {
 	containers, tables *catalog.Catalog
+	executor           partition.Executor
 	known              Snapshot
 	account            string
 	format             *format.Gate
+}
+
+// placesIn returns where ranges begin among those of a name's keys that have a prefix.
+func (s sweeper) placesIn(ctx context.Context, names *catalog.Catalog, name string, prefix []byte) (places [][]byte, _ error) {
+	place, err := names.Resolve(ctx, s.account, name)
+	if err != nil {
+		return nil, err
+	}
+	for _, start := range partition.Boundaries(s.executor, keys.Prefixed(slices.Concat(place.Prefix, prefix))) {
+		places = append(places, start[len(place.Prefix):])
+	}
+	return places, nil
 }
 
 type blobRule blob.Rule
@@ -51,6 +73,13 @@ func (r blobRule) ages() []time.Duration { return []time.Duration{r.BlobAge, r.V
 
 func (r blobRule) describe() (deletes string, where []any) {
 	return "blobs", []any{"container", r.Container, "prefix", r.Prefix}
+}
+
+func (r blobRule) divide(ctx context.Context, s sweeper) ([][]byte, error) {
+	if r.Container == blob.FeedContainer { // Whether a file goes depends on the next.
+		return nil, nil
+	}
+	return s.placesIn(ctx, s.containers, r.Container, keys.AppendEscaped(nil, r.Prefix))
 }
 
 func (r blobRule) sweep(ctx context.Context, s sweeper, from []byte) (next []byte, deleted int64, err error) {
@@ -75,36 +104,24 @@ type accountRule struct {
 	rule
 }
 
-// pass is one rule's way through its container or table.
-type pass struct {
-	dueAt   time.Time
-	from    []byte
-	deleted int64
-}
-
-// Run takes the passes that are due one step each, in turn, until ctx ends. It reads the accounts
-// before every step. If a rule or the protection changes during one, Registry.Enforce ends that step.
+// Run begins the passes that are due, until ctx ends.
 func (l Lifecycle) Run(ctx context.Context) {
-	containers, tables := catalog.New(catalog.Containers, l.Executor), catalog.New(catalog.Tables, l.Executor)
-	var known Snapshot
+	s := sweeper{containers: catalog.New(catalog.Containers, l.Executor), tables: catalog.New(catalog.Tables, l.Executor), executor: l.Executor, format: l.Format}
 	var calendar calendarWatch
-	passes := map[accountRule]*pass{}
-	for pause := reviewInterval; wait.Sleep(ctx, pause) == nil; {
-		pause = reviewInterval
-		if l.refresh(ctx, &known) != nil {
+	steps, passes := semaphore.NewWeighted(allSteps), map[accountRule]*pass{}
+	for wait.Sleep(ctx, reviewInterval) == nil {
+		if l.refresh(ctx, &s.known) != nil {
 			continue
 		}
-		if err := calendar.review(ctx, Registry{Executor: l.Executor}, known); err != nil {
+		if err := calendar.review(ctx, Registry{Executor: l.Executor}, s.known); err != nil {
 			l.Log.Debug("the calendar's offset cannot be stored at present", "error", err)
 		}
-		passes = known.passes(passes)
+		passes = s.known.passes(passes)
+		l.Bookmarks.keepOnly(maps.Keys(passes))
 		for rule, p := range passes {
-			if known.now.Before(p.dueAt) || l.refresh(ctx, &known) != nil {
-				continue
-			}
-			r, _ := known.find(rule.account)
-			if slices.Contains(r.rules(), rule.rule) && l.step(ctx, sweeper{containers, tables, known, r.Name, l.Format}, rule, p) {
-				pause = 0
+			if p.beginIfDue(s.known.now) {
+				s.account = rule.account
+				go p.run(ctx, l, s, steps)
 			}
 		}
 	}
@@ -137,32 +154,11 @@ func (s Snapshot) passes(earlier map[accountRule]*pass) map[accountRule]*pass {
 			key := accountRule{r.Name, rule}
 			passes[key] = earlier[key]
 			if passes[key] == nil {
-				passes[key] = new(pass)
+				passes[key] = &pass{accountRule: key}
 			}
 		}
 	}
 	return passes
-}
-
-// step reports whether the pass can go on at once. One that fails tries the same step later.
-func (l Lifecycle) step(ctx context.Context, s sweeper, rule rule, p *pass) (more bool) {
-	next, deleted, err := rule.sweep(ctx, s, p.from)
-	p.deleted += deleted
-	deletes, where := rule.describe()
-	log := l.Log.With("account", s.account).With(where...)
-	if err != nil {
-		log.Debug("a rule cannot be applied at present", "error", err)
-		return false
-	}
-	p.from = next
-	if len(next) > 0 {
-		return true
-	}
-	if p.deleted > 0 {
-		log.Info("a rule has expired "+deletes, "deleted", p.deleted)
-	}
-	*p = pass{dueAt: s.known.now.Add(passInterval(rule))}
-	return false
 }
 
 func passInterval(rule rule) time.Duration {

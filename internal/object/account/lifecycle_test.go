@@ -4,17 +4,23 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
+	"strake/internal/object/objecttest"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 	"strake/test/must"
 )
 
@@ -60,7 +66,7 @@ func TestAStalledLeaderDeletesNothingByWhatHasBeenChanged(t *testing.T) {
 				stalled, woken := make(chan struct{}), make(chan struct{})
 				stall := sync.OnceFunc(func() { close(stalled) })
 				store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
-					if command.Name == deleteCommand {
+					if strings.HasPrefix(command.Name, deleteCommand) { // Alone, or in a group.
 						stall()
 						<-woken
 					}
@@ -99,4 +105,82 @@ func (f failing) Execute(ctx context.Context, command *partition.Command, reques
 		return nil, rpc.Errorf(rpc.Unavailable, "the link is cut")
 	}
 	return f.Executor.Execute(ctx, command, request)
+}
+
+// withOldBlobs gives a container so many ranges of blobs that are older than its rule.
+func withOldBlobs(t *testing.T, ranges, blobsInEach int, test func(*testing.T, *objecttest.Store, blob.Container)) {
+	synctest.Test(t, func(t *testing.T) {
+		store, g := newRegistry()
+		ctx, scans := t.Context(), blob.Container{Catalog: catalog.New(catalog.Containers, store), Account: "acme", Name: "scans"}
+		must.Get(g.Create(ctx, "acme"))
+		must.Get(scans.Create(ctx, nil, access.Private))
+		for r := range ranges {
+			store.Split(must.Get(blob.Locate(ctx, store, "acme", "scans", fmt.Sprintf("%02d", r))))
+			for i := range blobsInEach {
+				must.Get(blob.Ref{Container: scans, Name: fmt.Sprintf("%02d/%d", r, i)}.Put(ctx, &blob.Creation{}))
+			}
+		}
+		must.Get(g.SetRule(ctx, "acme", blob.Rule{Container: "scans", BlobAge: time.Hour}))
+		store.Advance(2 * time.Hour)
+		test(t, store, scans)
+	})
+}
+
+func TestARuleDeletesFasterWithMoreServers(t *testing.T) {
+	const ranges, blobsInEach, commandTime = 8, 1000, 100 * time.Millisecond
+	for servers, commands := range map[int]time.Duration{1: 60, 8: 12} {
+		withOldBlobs(t, ranges, blobsInEach, func(t *testing.T, store *objecttest.Store, scans blob.Container) {
+			must.Get(blob.Ref{Container: scans, Name: "03/7"}.Snapshot(t.Context(), nil, blob.Conditions{}))
+			must.Get(blob.Ref{Container: scans, Name: "05/7"}.Put(t.Context(), &blob.Creation{}))
+			slow := delaying{objecttest.Mapped{Store: store}, commandTime}
+			go Lifecycle{Executor: slow, Servers: func(context.Context) int { return servers }, Log: slog.New(slog.DiscardHandler)}.Run(t.Context())
+			time.Sleep(reviewInterval + commands*commandTime)
+			if left := count(t, scans, &blob.Listing{}); left != 2 {
+				t.Errorf("with %d servers, %d blobs are left after the time of %d commands", servers, left, commands)
+			}
+		})
+	}
+}
+
+// delaying takes so long for each of a rule's commands.
+type delaying struct {
+	objecttest.Mapped
+	delay time.Duration
+}
+
+func (d delaying) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if strings.HasPrefix(command.Name, "blob.") {
+		if err := wait.Sleep(ctx, d.delay); err != nil {
+			return nil, err
+		}
+	}
+	return d.Mapped.Execute(ctx, command, request)
+}
+
+func TestANewLeaderGoesOnWhereAPassHadGot(t *testing.T) {
+	const ranges = 40
+	withOldBlobs(t, ranges, 1, func(t *testing.T, store *objecttest.Store, scans blob.Container) {
+		var listings atomic.Int32
+		store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+			if command.Name == "blob.list-due" {
+				listings.Add(1)
+			}
+			return run()
+		}
+		lead := func(from *Bookmarks, term time.Duration) (next *Bookmarks) {
+			next = NewBookmarks()
+			maps.Copy(next.places, from.places)
+			from.Lead(func(ops ...coordinator.Op) { must.Succeed(t, next.Apply(ops[0])) })
+			ctx, end := context.WithTimeout(t.Context(), term)
+			defer end()
+			Lifecycle{Executor: delaying{objecttest.Mapped{Store: store}, time.Second}, Bookmarks: from, Log: slog.New(slog.DiscardHandler)}.Run(ctx)
+			synctest.Wait()
+			return next
+		}
+		stored := lead(NewBookmarks(), time.Minute)
+		stored = lead(stored, time.Minute)
+		if left := count(t, scans, &blob.Listing{}); left != 0 || listings.Load() > ranges+10 || len(stored.places) > 0 {
+			t.Errorf("%d listings of %d ranges have left %d blobs, and %d bookmarks", listings.Load(), ranges, left, len(stored.places))
+		}
+	})
 }

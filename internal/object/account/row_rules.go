@@ -63,6 +63,10 @@ func (r RowRule) ages() []time.Duration { return []time.Duration{r.Age} }
 
 func (r RowRule) describe() (deletes string, where []any) { return "entities", []any{"table", r.Table} }
 
+func (r RowRule) divide(ctx context.Context, s sweeper) ([][]byte, error) {
+	return s.placesIn(ctx, s.tables, r.Table, nil)
+}
+
 func (r RowRule) sweep(ctx context.Context, s sweeper, from []byte) (next []byte, deleted int64, err error) {
 	err = s.tables.With(ctx, s.account, r.Table, func(place *catalog.Place) (err error) {
 		if s.known.Version < place.Settings {

@@ -22,7 +22,7 @@ const (
 	groupsInFlight = 6
 )
 
-// Grouper lets the commands of a directory's rename or delete share their trips to an owner, and their log records. The owner
+// Grouper lets the commands of a directory's rename or delete, or of a rule's step, share their trips to an owner, and their log records. The owner
 // runs each as it would alone. If any is refused it applies none, and each is then sent alone, so a caller cannot tell the difference.
 // All callers must serve one request, since a group is sent with the context of any of them.
 type Grouper struct {
@@ -122,9 +122,11 @@ var (
 	movableGroupCommand = defineGroup(0x7e, movableCommand)
 	copyGroupCommand    = defineGroup(0x7f, copyCommand)
 	deleteGroupCommand  = defineGroup(0xb0, deleteCommand)
+	expireGroupCommand  = defineGroup(0xe9, deleteIdleCommand) // It needs format 9.
 
 	groupCommands = map[*partition.Command]*partition.Command{
 		lockCommand: lockGroupCommand, movableCommand: movableGroupCommand, copyCommand: copyGroupCommand, deleteCommand: deleteGroupCommand,
+		deleteIdleCommand: expireGroupCommand,
 	}
 )
 

@@ -1,18 +1,22 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/format"
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 )
 
-// A rule looks at sweepBatch entries at a time, and deletes sweepConcurrency at once.
-const sweepBatch, sweepConcurrency = 1000, 8
+// A step of a rule finds up to sweepBatch entries, and deletes them in groups. Before format 9 it deletes only a few at once.
+const sweepBatch, sweepConcurrency, ungroupedConcurrency = 2000, 2 * maxGroupCommands, 32
 
 // Rule expires the blobs of one container whose names have a prefix. An age of zero expires nothing.
 type Rule struct {
@@ -23,8 +27,13 @@ type Rule struct {
 	VersionAge time.Duration `cbor:"VersionAge"` // Since a previous version ceased to be the current one.
 }
 
+func (r *Rule) code(c *codec) {
+	number(c, &r.BlobAge)
+	number(c, &r.VersionAge)
+}
+
 // expires goes by run time.
-func (r Rule) expires(e *Entry) bool {
+func (r Rule) expires(e *Status) bool {
 	since, age := e.WrittenAt(), r.BlobAge
 	if e.Superseded != 0 {
 		since, age = e.Superseded, r.VersionAge
@@ -42,12 +51,21 @@ func (r Rule) expires(e *Entry) bool {
 func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []byte, deleted int64, err error) {
 	deleting, unfailed := errgroup.WithContext(ctx)
 	var count atomic.Int64
-	deleting.SetLimit(sweepConcurrency)
 	listing := &Listing{Prefix: rule.Prefix, From: from, Limit: sweepBatch, Versions: rule.VersionAge > 0}
+	list := func(visit func(*Entry)) (Progress, error) { return t.List(ctx, listing, visit) }
+	deleting.SetLimit(ungroupedConcurrency)
+	if t.Format.AtLeast(format.V9) && t.Name != FeedContainer {
+		t.Grouper = new(Grouper)
+		deleting.SetLimit(sweepConcurrency)
+		listing.From = slices.MaxFunc([][]byte{from, keys.AppendEscaped(nil, rule.Prefix)}, bytes.Compare)
+		list = func(visit func(*Entry)) (Progress, error) {
+			return t.list(ctx, listDueCommand, listing, &listDueArgs{listing, rule}, visit)
+		}
+	}
 	var previous *expired
-	_, err = t.List(ctx, listing, func(e *Entry) {
+	_, err = list(func(e *Entry) {
 		var due *expired
-		if rule.expires(e) {
+		if rule.expires(&e.Status) {
 			due = &expired{Ref{Container: t, Name: string(e.Name)}, e.Modified}
 			if e.Superseded != 0 {
 				due.Version = e.Version
@@ -78,6 +96,27 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 	err = errors.Join(err, deleting.Wait())
 	return listing.From, count.Load(), err
 }
+
+type listDueArgs struct {
+	listing *Listing
+	rule    Rule
+}
+
+func (a *listDueArgs) code(c *codec) {
+	a.listing.code(c)
+	a.rule.code(c)
+}
+
+// listDueCommand lists only what a rule would change, so that the rest never leaves its owner.
+var listDueCommand = &partition.Command{Op: 0xe8, Name: "blob.list-due", Effect: partition.Reads, Sifts: true, Footprint: partition.Times(listedGrowth),
+	Run: func(tx partition.Tx, request partition.Request) ([]byte, error) {
+		a := &listDueArgs{listing: new(Listing)}
+		return runListing(tx, request, a, a.listing, func(l *lister, within keys.Interval) ([]byte, error) {
+			now := TicksOf(tx.RunTime())
+			l.wanted = func(p *Properties) bool { return a.rule.expires(&Status{*p, now}) }
+			return l.walk(within)
+		})
+	}}
 
 // expired is a blob or a version as a rule has seen it.
 type expired struct {

@@ -193,6 +193,7 @@ type lister struct {
 	tx             partition.Tx
 	containerBytes int // The length of the container's prefix.
 	filter         *TagFilter
+	wanted         func(*Properties) bool // Nil for all.
 	reply          []byte
 	progress       Progress
 	lastHead       []byte // The boundary of the latest blob whose head was shown.
@@ -374,7 +375,7 @@ func (l *lister) matching(key []byte, row partition.Row) ([]byte, error) {
 		p.code(&l.decoder)
 		err = l.decoder.in.Err()
 	}
-	if err != nil || l.filter != nil && !l.filter.Matches(p.Tags) {
+	if err != nil || l.filter != nil && !l.filter.Matches(p.Tags) || l.wanted != nil && !l.wanted(p) {
 		return nil, err
 	}
 	if boundary, name := keys.Split(key); name[0] == snapshotRow && p.Deleted == 0 {
