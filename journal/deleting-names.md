@@ -16,7 +16,7 @@ the name overlaps, commits, and discards the rows. A request on a cached name is
 never expires.
 
 The price is that the floor is shared. Deleting one table makes each front-end look up, once, every other table that it
-uses in the same ranges.
+uses in the same ranges. Owners now [spare the others that](bugs/starved-by-deletes.md), while they remember which name a floor was raised for.
 
 ## What makes it linearizable
 

@@ -28,11 +28,11 @@ func StaleScope(err error) (scope string, stale bool) {
 	return strings.CutPrefix(failure.Message, staleCredentialPrefix)
 }
 
-// CheckCredentials fails with StaleCredential if one of the request's credentials is below a range's minimum
-// version for its scope, or below its Tx.LeastVersion.
-func (r *Request) CheckCredentials(minVersion func(scope string) uint64, leastVersion uint64) error {
+// CheckCredentials fails with StaleCredential if one of the request's credentials is not
+// admitted by a range's minimum versions, or is below its Tx.LeastVersion.
+func (r *Request) CheckCredentials(admits func(Guard) bool, leastVersion uint64) error {
 	for _, c := range r.Credentials {
-		if c.Version < max(minVersion(c.Scope), leastVersion) {
+		if !admits(c) || c.Version < leastVersion {
 			return StaleCredential(c.Scope)
 		}
 	}

@@ -110,6 +110,10 @@ type Tx interface {
 	// RaiseMinVersion makes the range fail requests guarded by a lower version.
 	RaiseMinVersion(minVersion Guard)
 
+	// RaiseMinVersionFor is RaiseMinVersion for the sake of the keys with a prefix. If those all lie in one of the
+	// scope's resources (see keys.Resource), the range may go on taking lower versions for the others.
+	RaiseMinVersionFor(minVersion Guard, prefix []byte)
+
 	// MinVersion is the range's for a scope.
 	MinVersion(scope string) uint64
 

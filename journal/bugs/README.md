@@ -572,4 +572,5 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [expiry-deletes-eight](expiry-deletes-eight.md) | An expiry rule deleted eight blobs at a time in the whole cluster, and a new leader began again. | fixed |
 | [sync-time-has-fractions](sync-time-has-fractions.md) | A blob that the secondary lacked could seem older than the Last Sync Time that a command gave. | fixed |
 | [feed-repeats-change](feed-repeats-change.md) | The change feed had a change twice after a failure of over an hour, or after a restore. | fixed |
+| [starved-by-deletes](starved-by-deletes.md) | A stream of deletes of one container made writes to another fail with 503. | fixed |
 | [sweep-wakes-in-vain](sweep-wakes-in-vain.md) | With several loops, a request to a silent owner could sleep through its deadline. | fixed |

@@ -90,7 +90,7 @@ Each failed once, in a whole run beside other work at a load of over 100.
   That was a bug, [stalled-small-body](stalled-small-body.md). The test now finishes the upload first, and asserts the same.
 - `TestDemo` had printed that all its checks passed when its limit of 90 s ended it. It was not changed.
 
-`TestAccess` was then run 50 times, and failed once in another way, which has not been mended. A write got 503 with "names are being deleted faster than they can be looked up".
+`TestAccess` was then run 50 times, and failed once in another way, which [has been mended since](starved-by-deletes.md). A write got 503 with "names are being deleted faster than they can be looked up".
 Each delete of a container raises a minimum version that all of the account's containers in that range share. By reading, `Place.Execute` then looks the version up and tries again, 16 times, and a stream of deletes can win every round.
 One client that created and deleted a container in a loop made 1 of 1,358 uploads to another container fail on 0.8.0, and none of 1,321 on this build, whose loop is the same. Changes of properties, policies or accounts made none fail. The answer is retryable, and nothing is lost.
 An earlier try at the 50 runs failed 40 times. Its disk of 8 GB was too small for twenty cores' worth of clusters, and its logs have this refusal once too.

@@ -7,6 +7,9 @@ var objectMutations = []mutation{
 		{"object/catalog/min_versions.go", "partition.Boundaries(executor, within)...", "partition.Boundaries(executor, within)[:0]..."},
 	}},
 
+	{12, "a rise of a minimum version spares the name that it is for",
+		one("partition/server/spared.go", "max(forAll, s[sparedKey{guard.Scope, string(resource)}])", "forAll")},
+
 	{19, "a container's retention is confirmed before it is in force",
 		one("object/catalog/place.go", " || !bytes.Equal(current.Policy, p.Policy)", "")},
 
@@ -65,7 +68,7 @@ var objectMutations = []mutation{
 		one("object/account/commands.go", "err == nil && stored.withdrawsAccessOf(old)", "false && stored.withdrawsAccessOf(old)")},
 
 	{12, "a change of rules raises no minimum version in its own range",
-		one("object/catalog/revocation.go", "tx.RaiseMinVersion(v.minVersion)", "")},
+		one("object/catalog/revocation.go", "tx.RaiseMinVersionFor(v.minVersion, scope.Within.Start)", "")},
 
 	{12, "an interrupted revocation is forgotten",
 		one("object/catalog/revocation.go", "return finishRevocations(ctx, executor, keys.Prefixed(revocationKey(home, nil)))", "return nil")},

@@ -31,7 +31,7 @@ func (o *owner) LookUp(context.Context, Version, bool) (Version, error) {
 
 // Execute gives recycled memory to another account's request at once.
 func (o *owner) Execute(_ context.Context, _ *partition.Command, request partition.Request) ([]byte, error) {
-	if err := request.CheckCredentials(func(scope string) uint64 { return map[string]uint64{keyScope.Name: o.version}[scope] }, 0); err != nil {
+	if err := request.CheckCredentials(func(c partition.Guard) bool { return c.Scope != keyScope.Name || c.Version >= o.version }, 0); err != nil {
 		return nil, err
 	}
 	o.keys = append(o.keys, string(request.Key))

@@ -48,7 +48,8 @@ func (a *answer) close(tx partition.Tx, key []byte) {
 	a.outcome, a.closure.until = closed, tx.RunTime().Add(closureLife).UnixNano()
 	tx.Put(closureKey(key), partition.Row{Value: a.closure.append(nil)})
 	// The name's rules also admit requests to the catalog itself, such as for a public container's properties.
-	tx.RaiseMinVersion(partition.Guard{Scope: rulesScope(keys.Boundary(key), a.entry.Name).Name, Version: a.closure.version})
+	rules := rulesScope(keys.Boundary(key), a.entry.Name)
+	tx.RaiseMinVersionFor(partition.Guard{Scope: rules.Name, Version: a.closure.version}, rules.Within.Start)
 }
 
 // commit is the moment at which a delete takes effect. It frees the name.

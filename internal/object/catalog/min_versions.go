@@ -33,7 +33,7 @@ type eviction struct {
 }
 
 // RaiseMinVersion raises a minimum version in every range that overlaps an interval. When it returns, each write
-// there with a lower guard is visible already, or will never be applied.
+// there with a lower guard is visible already, or will never be applied. An interval that starts within a name must end there.
 func RaiseMinVersion(ctx context.Context, executor partition.Executor, minVersion partition.Guard, within keys.Interval) error {
 	_, err := eviction{minVersion: minVersion, prefix: within.Start}.apply(ctx, executor, within)
 	return err
@@ -100,7 +100,7 @@ func runEvict(tx partition.Tx, request partition.Request) ([]byte, error) {
 	if e.discard && tx.HasEntries(keys.Prefixed(e.prefix)) {
 		return nil, errEntriesPending
 	}
-	tx.RaiseMinVersion(e.minVersion)
+	tx.RaiseMinVersionFor(e.minVersion, e.prefix)
 	if e.discard {
 		tx.Discard(keys.Prefixed(e.prefix).Intersect(tx.Bounds()))
 	}

@@ -120,7 +120,7 @@ func (p *Place) Execute(ctx context.Context, command *partition.Command, request
 			return reply, err
 		}
 		request.Recycle = nil // An attempt that the router gave up on may still be reading it.
-		// The minimum version is the same for all of a range's names, so the one deleted may be another.
+		// A range may hold all its names to one minimum version, so the one deleted may be another.
 		current, lookUpErr := p.catalog.Refresh(ctx, p.account, p.Name)
 		if lookUpErr != nil {
 			return nil, lookUpErr

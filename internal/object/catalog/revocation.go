@@ -61,7 +61,7 @@ func revocationKey(home, start []byte) []byte { return sibling(home, revocationR
 // The credential's earlier versions are all below the given one.
 func BeginRevocation(tx partition.Tx, scope *access.Scope, version uint64) {
 	v := revocation{partition.Guard{Scope: scope.Name, Version: version}, scope.Within}
-	tx.RaiseMinVersion(v.minVersion)
+	tx.RaiseMinVersionFor(v.minVersion, scope.Within.Start)
 	tx.Put(revocationKey(scope.Home, scope.Within.Start), partition.Row{Value: v.encode()})
 }
 

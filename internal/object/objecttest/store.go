@@ -262,7 +262,7 @@ func (s *Store) run(ctx context.Context, command *partition.Command, request par
 	if v := request.Guard.Version; v < t.in.minVersions[request.Guard.Scope] || v != 0 && v < t.LeastVersion() {
 		return nil, rpc.Errorf(rpc.Stale, "the guard is below the floor")
 	}
-	if err := request.CheckCredentials(func(scope string) uint64 { return t.in.minVersions[scope] }, t.LeastVersion()); err != nil {
+	if err := request.CheckCredentials(func(c partition.Guard) bool { return c.Version >= t.in.minVersions[c.Scope] }, t.LeastVersion()); err != nil {
 		return nil, err
 	}
 	if command.Name == "ingest.write" || command.Name == "site.apply" { // They bring discarded keys back, so an owner would have them come again after a checkpoint.

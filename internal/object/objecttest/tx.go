@@ -145,6 +145,8 @@ func (t *tx) Discard(within keys.Interval) {
 	})
 }
 
+func (t *tx) RaiseMinVersionFor(minVersion partition.Guard, _ []byte) { t.RaiseMinVersion(minVersion) }
+
 func (t *tx) RaiseMinVersion(minVersion partition.Guard) {
 	if t.raised {
 		panic("objecttest: a command raises two minimum versions")

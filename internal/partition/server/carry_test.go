@@ -125,7 +125,7 @@ func TestMinimumVersionsAreMergedAndRaisedWithoutCopying(t *testing.T) {
 	})
 	raising := testing.AllocsPerRun(100, func() {
 		version++
-		v.applyLocked(partition.Guard{Scope: "scope7", Version: version})
+		v.applyLocked(partition.Guard{Scope: "scope7", Version: version}, "")
 	})
 	request := partition.Request{Guard: partition.Guard{Scope: "scope7", Version: version}, Credentials: []partition.Guard{{Scope: "scope8", Version: 1}}}
 	checking := testing.AllocsPerRun(100, func() { _ = v.check(&request) })

@@ -129,7 +129,7 @@ func TestWhichWritesThePipelineGivesNoPlace(t *testing.T) {
 		}, rpc.Expired},
 		"its guard is out of date": {func(g *pipelineRig, j *job) {
 			j.request.Guard = partition.Guard{Scope: "tables", Version: 1}
-			g.versions.applyLocked(partition.Guard{Scope: "tables", Version: 2})
+			g.versions.applyLocked(partition.Guard{Scope: "tables", Version: 2}, "")
 		}, rpc.Stale},
 		"the range is closing": {func(g *pipelineRig, _ *job) { g.close() }, rpc.NotOwner},
 	} {

@@ -57,6 +57,7 @@ type record struct {
 	at         moment
 	nextExpiry ticks
 	minVersion partition.Guard     // With no Scope if it raised none.
+	raisedFor  string              // The only resource that minVersion concerns, if there is one. It is not stored.
 	attempt    partition.AttemptID // Zero for an internal job.
 	reply      []byte
 	batch      lsm.Batch

@@ -64,6 +64,7 @@ func (v *scopeVersions) raise(minimum partition.Guard) (rose bool) {
 // Any goroutine may ask what is admitted. Methods whose names end in Locked need the commit pipeline's lock.
 type minVersions struct {
 	scopes    atomic.Pointer[scopeVersions]
+	spared    atomic.Pointer[spared]    // It is stored before the minimum that it goes with.
 	standings atomic.Pointer[standings] // They follow from scopes, and are stored after those.
 	skews     atomic.Pointer[skews]     // Likewise.
 	halts     atomic.Pointer[halts]     // Likewise.
@@ -87,6 +88,7 @@ type baseUse struct {
 func newMinVersions(epoch stream.Epoch) *minVersions {
 	v := &minVersions{recoveryBase: coordinator.Epoch(epoch).RecoveryBase()}
 	v.scopes.Store(new(scopeVersions))
+	v.spared.Store(new(spared))
 	return v
 }
 
@@ -96,11 +98,13 @@ func (v *minVersions) base() uint64 { return max(v.recoveryBase, v.orderedBase.L
 
 // check fails a request that rests on something that has since been deleted or revoked, or may have been undone.
 func (v *minVersions) check(request *partition.Request) error {
-	guard := request.Guard
-	if !v.byScope().admits(guard) || guard.Version != 0 && guard.Version < v.base() {
+	admits := func(guard partition.Guard) bool {
+		return v.byScope().admits(guard) || v.spared.Load().admits(guard, request.Key)
+	}
+	if guard := request.Guard; !admits(guard) || guard.Version != 0 && guard.Version < v.base() {
 		return errBelowMinVersion
 	}
-	return request.CheckCredentials(v.byScope().of, v.base())
+	return request.CheckCredentials(admits, v.base())
 }
 
 // baseAt returns the base for a command whose snapshot ends with the given record.
@@ -123,6 +127,7 @@ func (v *minVersions) hasDiscardFromBeforeRecovery() bool {
 func (v *minVersions) noteCheckpoint(logged uint64) { v.checkpointed.Store(logged) }
 
 func (v *minVersions) restoreLocked(from *checkpointRecord) {
+	v.spared.Store(new(spared))
 	v.scopes.Store(newScopeVersions(from.MinVersions))
 	v.standings.Store(v.byScope().standings())
 	v.skews.Store(v.byScope().skews())
@@ -134,8 +139,13 @@ func (v *minVersions) saveLocked(to *checkpointRecord) {
 }
 
 // applyLocked takes the minimum that a log record raises, which has no Scope if it raises none.
-func (v *minVersions) applyLocked(minimum partition.Guard) {
-	if minimum.Scope != "" && v.byScope().raise(minimum) {
+// Resource is the only one that it is for, or else empty.
+func (v *minVersions) applyLocked(minimum partition.Guard, resource string) {
+	if minimum.Scope == "" {
+		return
+	}
+	v.spared.Store(new(v.spared.Load().after(minimum, resource, v.byScope().of(minimum.Scope))))
+	if v.byScope().raise(minimum) {
 		if strings.HasPrefix(minimum.Scope, partition.StandingScope) {
 			v.standings.Store(v.byScope().standings())
 		} else if strings.HasPrefix(minimum.Scope, partition.SkewScope) {

@@ -333,6 +333,11 @@ func (t *tx) RaiseMinVersion(minimum partition.Guard) {
 	}
 }
 
+func (t *tx) RaiseMinVersionFor(minimum partition.Guard, prefix []byte) {
+	t.RaiseMinVersion(minimum)
+	t.record.raisedFor = string(resourceIn(minimum.Scope, prefix))
+}
+
 func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 	if len(data) > partition.MaxBlobBytes {
 		t.breach("a blob is too large to write at once")
