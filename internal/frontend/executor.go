@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"strake/internal/frontend/auth"
+	"strake/internal/frontend/credential"
 	"strake/internal/frontend/datalake"
 	"strake/internal/frontend/rest"
 	"strake/internal/partition"
@@ -27,21 +28,44 @@ type executor struct {
 	replySizes replySizes
 }
 
-// Execute implements partition.Executor.
-func (e *executor) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+// Execute implements partition.Executor. The router sends a request again for as long as it is still right. This loop
+// is for one that an owner has found wanting, and that has to be changed first. State is nil for the front-end's own commands.
+func (e *executor) Execute(ctx context.Context, command *partition.Command, request partition.Request) (reply []byte, err error) {
 	if err := e.checkQuota(ctx, command, request.Key); err != nil {
 		return nil, err
 	}
+	var carried credential.Carried
 	state := rest.StateOf(ctx)
 	if state != nil {
-		request.Anonymous, request.Trace = state.Tenant == "", state.Trace
+		request.Anonymous, request.Trace, carried.From = state.Tenant == "", state.Trace, state.Credentials
 	}
-	if command.Creates { // A deleted account must stay empty, though this front-end may not have heard of the delete.
-		return e.auth.Create(ctx, request, func(guarded partition.Request) ([]byte, error) {
-			return e.sendWithinMemory(ctx, state, command, &guarded)
-		})
+	room, creation := e.replySizes.makeRoom(state, command, &request), e.auth.NewCreation()
+	for again := true; again; {
+		if command.Creates { // A deleted account must stay empty, though this front-end may not have heard of the delete.
+			request.Guard, err = creation.Guard(request.Key)
+		}
+		if err == nil {
+			err = e.auth.Checker().Attach(ctx, &carried, &request)
+		}
+		if err != nil {
+			break
+		}
+		reply, err = e.router.Execute(ctx, command, request)
+		again, err = carried.Review(ctx, command, &request, err)
+		if needed, lacks := err.(partition.NeedsReplyLimit); lacks && room.memory != nil {
+			err = room.grow(ctx, state, &request, int(needed))
+			again = err == nil
+		} else if command.Creates && rpc.CodeOf(err) == rpc.Stale {
+			err = creation.Overtake(ctx)
+			again = err == nil
+		}
 	}
-	return e.sendWithinMemory(ctx, state, command, &request)
+	room.settle(state, command, request.Kept, reply, err)
+	if err != nil && command.Effect == partition.Reads && rpc.CodeOf(err) == rpc.Unknown && rest.CodeOf(err) == "" {
+		// A read is never applied, so its client gets a 503, which it may retry, and not a 500.
+		return nil, rpc.Errorf(rpc.Unavailable, "%s: %v", command.Name, err)
+	}
+	return reply, err
 }
 
 // Boundaries implements partition.Boundaries.
@@ -67,18 +91,4 @@ func (e *executor) checkQuota(ctx context.Context, command *partition.Command, k
 		return errOverShare
 	}
 	return nil
-}
-
-// send has a command carry its request's credentials. State is nil for the front-end's own commands.
-func (e *executor) send(ctx context.Context, state *rest.State, command *partition.Command, request *partition.Request) (reply []byte, err error) {
-	if state == nil {
-		reply, err = e.router.Execute(ctx, command, *request)
-	} else {
-		reply, err = e.auth.Execute(ctx, state.Credentials, e.router, command, request)
-	}
-	if err != nil && command.Effect == partition.Reads && rpc.CodeOf(err) == rpc.Unknown && rest.CodeOf(err) == "" {
-		// A read is never applied, so its client gets a 503, which it may retry, and not a 500.
-		return nil, rpc.Errorf(rpc.Unavailable, "%s: %v", command.Name, err)
-	}
-	return reply, err
 }

@@ -37,58 +37,60 @@ func (s *replySizes) of(command *partition.Command, request *partition.Request) 
 	return &s[at%uint64(len(s))]
 }
 
-// sendWithinMemory takes no reply that the request has no memory for. The owner is told how much there is. If that is
-// too little it applies nothing and says how much is needed, and the request waits for that and asks again.
-func (e *executor) sendWithinMemory(ctx context.Context, state *rest.State, command *partition.Command, request *partition.Request) ([]byte, error) {
+// replyRoom keeps a command from bringing a reply that its request has no memory for. The owner is told how much there is. If that is
+// too little it applies nothing and says how much is needed, and the request waits for that and asks again. The zero value sets no limit.
+type replyRoom struct {
+	memory *httpd.Reservation
+	lately *atomic.Int64
+	before int // What memory held before the command.
+}
+
+func (s *replySizes) makeRoom(state *rest.State, command *partition.Command, request *partition.Request) replyRoom {
 	if command.Footprint == nil || state == nil || state.Memory == nil {
-		return e.send(ctx, state, command, request)
+		return replyRoom{}
 	}
-	memory, lately := state.Memory, e.replySizes.of(command, request)
-	before, usual := memory.Bytes(), int(lately.Load())
-	request.ReplyLimit = max(before, httpd.SmallAnswerBytes) - request.Kept
-	if usual > request.ReplyLimit && memory.Expect(request.Kept+withSlack(usual)) {
+	r := replyRoom{state.Memory, s.of(command, request), state.Memory.Bytes()}
+	request.ReplyLimit = max(max(r.before, httpd.SmallAnswerBytes)-request.Kept, 1) // Zero would be no limit.
+	if usual := int(r.lately.Load()); usual > request.ReplyLimit && r.memory.Expect(request.Kept+withSlack(usual)) {
 		request.ReplyLimit = withSlack(usual)
 	}
-	reply, err := e.sendUntilItFits(ctx, state, lately, command, request)
+	return r
+}
+
+func (r *replyRoom) grow(ctx context.Context, state *rest.State, request *partition.Request, needed int) error {
+	request.ReplyLimit = withSlack(needed)
+	if r.memory.Grow(request.Kept + request.ReplyLimit) {
+		return nil
+	}
+	// The owner's guesses get there in steps. Were a crowd to take them side by side, none would finish in time.
+	needed = max(needed, int(r.lately.Load()))
+	r.lately.Store(int64(needed))
+	request.ReplyLimit = withSlack(needed)
+	if request.Kept > 0 {
+		return errNoMemory
+	}
+	defer state.Trace.AddSince(trace.Admission, time.Now())
+	if err := r.memory.Reserve(ctx, request.ReplyLimit); err != nil {
+		return errors.Join(errNoMemory, err)
+	}
+	return nil
+}
+
+// settle gives back what the reply does not need. Kept is as in partition.Request.
+func (r *replyRoom) settle(state *rest.State, command *partition.Command, kept int, reply []byte, err error) {
+	if r.memory == nil {
+		return
+	}
 	needed := 0
 	if err == nil {
 		needed = command.Footprint(reply)
-		learn(lately, needed)
-		memory.Cover(needed) // From now on the reservation is in use, and is not given up for a wait.
+		learn(r.lately, needed)
+		r.memory.Cover(needed) // From now on the reservation is in use, and is not given up for a wait.
 	}
 	if needed > maxLoopFootprint {
 		state.Stay().Leave()
 	}
-	memory.Keep(max(before, request.Kept+needed))
-	return reply, err
-}
-
-func (e *executor) sendUntilItFits(ctx context.Context, state *rest.State, lately *atomic.Int64, command *partition.Command, request *partition.Request) ([]byte, error) {
-	request.ReplyLimit = max(request.ReplyLimit, 1) // Zero would be no limit.
-	for {
-		reply, err := e.send(ctx, state, command, request)
-		needed := partition.ReplyLimitNeeded(err)
-		if needed == 0 {
-			return reply, err
-		}
-		request.ReplyLimit = withSlack(needed)
-		if state.Memory.Grow(request.Kept + request.ReplyLimit) {
-			continue
-		}
-		// The owner's guesses get there in steps. Were a crowd to take them side by side, none would finish in time.
-		needed = max(needed, int(lately.Load()))
-		lately.Store(int64(needed))
-		request.ReplyLimit = withSlack(needed)
-		if request.Kept > 0 {
-			return nil, errNoMemory
-		}
-		began := time.Now()
-		err = state.Memory.Reserve(ctx, request.ReplyLimit)
-		state.Trace.AddSince(trace.Admission, began)
-		if err != nil {
-			return nil, errors.Join(errNoMemory, err)
-		}
-	}
+	r.memory.Keep(max(r.before, kept+needed))
 }
 
 // learn remembers a large reply at once, and forgets it slowly.

@@ -1,32 +1,13 @@
 package partition
 
 import (
-	"errors"
 	"slices"
-	"strings"
 
-	"strake/internal/rpc"
 	"strake/internal/wire"
 )
 
 // MaxCredentials bounds Request.Credentials.
 const MaxCredentials = 16
-
-const staleCredentialPrefix = "the request was admitted by an old copy of "
-
-// StaleCredential is the failure of a command that was admitted by a version of a credential that has been superseded.
-func StaleCredential(scope string) error {
-	return &rpc.Error{Code: rpc.Stale, Message: staleCredentialPrefix + scope}
-}
-
-// StaleScope reverses StaleCredential.
-func StaleScope(err error) (scope string, stale bool) {
-	failure, coded := errors.AsType[*rpc.Error](err)
-	if !coded || failure.Code != rpc.Stale {
-		return "", false
-	}
-	return strings.CutPrefix(failure.Message, staleCredentialPrefix)
-}
 
 // CheckCredentials fails with StaleCredential if one of the request's credentials is not
 // admitted by a range's minimum versions, or is below its Tx.LeastVersion.

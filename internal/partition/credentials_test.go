@@ -54,8 +54,8 @@ func TestACredentialMustReachItsMinimumVersionAndTheLeast(t *testing.T) {
 		"from before the first edit": {Guard{"rules", 0}, 6, true},
 	} {
 		request := Request{Credentials: []Guard{{"other", 9}, tc.credential}}
-		scope, stale := StaleScope(request.CheckCredentials(func(c Guard) bool { return c.Scope != "keys" || c.Version >= 5 }, tc.least))
-		if stale != tc.stale || stale && scope != tc.credential.Scope {
+		scope, stale := request.CheckCredentials(func(c Guard) bool { return c.Scope != "keys" || c.Version >= 5 }, tc.least).(StaleCredential)
+		if stale != tc.stale || stale && string(scope) != tc.credential.Scope {
 			t.Errorf("%s: got %q, %t", name, scope, stale)
 		}
 	}

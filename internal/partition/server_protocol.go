@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"strings"
 	"time"
 
 	"strake/internal/coordinator"
@@ -114,12 +113,6 @@ func (e *Envelope) Parse(body []byte) (err error) {
 // AsError puts the refusal in the form in which it travels.
 func (r *Refusal) AsError() error {
 	return &rpc.Error{Code: rpc.Refused, Message: r.Code + " " + r.Detail}
-}
-
-// ParseRefusal reverses AsError, for an error with the code rpc.Refused.
-func ParseRefusal(err error) *Refusal {
-	code, detail, _ := strings.Cut(err.Error(), " ")
-	return &Refusal{code, detail}
 }
 
 // What the manager commands of servers. Each is safe to repeat.

@@ -12,7 +12,7 @@ var frontendMutations = []mutation{
 		one("frontend/auth/directory.go", "return v.accounts != nil }", "return v.accounts != nil && time.Since(v.loaded) < 27*time.Second }")},
 
 	{12, "a command carries no credentials",
-		one("frontend/credential/checker.go", "request.Credentials = append(request.Credentials, version.guard())", "")},
+		one("frontend/credential/carried.go", "request.Credentials = c.appendGuard(request.Credentials, version)", "")},
 
 	{12, "an answer that no owner gave is not confirmed",
 		one("frontend/handler.go", "cmp.Or(h.auth.Confirm(r), err)", "cmp.Or(err)")},

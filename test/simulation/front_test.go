@@ -90,10 +90,7 @@ func (r fixedRoute) Execute(ctx context.Context, command *partition.Command, req
 	attempt := r.clock.Attempt(time.Since(r.readAt), partition.MaxLife)
 	envelope := partition.Envelope{Assignment: r.assignment, Op: command.Op, Attempt: attempt, Request: request}
 	answer, err := r.peer.Call(ctx, partition.Execute, envelope.AppendHead(nil), request.Body)
-	if rpc.CodeOf(err) == rpc.Refused {
-		return nil, partition.ParseRefusal(err)
-	}
-	return answer, err
+	return answer, partition.ParseFailure(err)
 }
 
 // execute sends half of the commands from a loop, and the others from a goroutine.

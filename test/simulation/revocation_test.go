@@ -90,7 +90,7 @@ func (v *revoker) use(ctx context.Context, f *front, g *grant) {
 		if command == readLedger && v.random.IntN(2) == 0 {
 			key = drawTableKey(v.random)
 		}
-		_, err = checker.Execute(ctx, held, f.executor, command, &partition.Request{Key: key, Args: wire.Marshal(order{})})
+		err = f.sendWith(ctx, checker, held, command, partition.Request{Key: key, Args: wire.Marshal(order{})})
 	}
 	switch {
 	case errors.Is(err, errPolicyGone):
@@ -103,4 +103,17 @@ func (v *revoker) use(ctx context.Context, f *front, g *grant) {
 	default:
 		v.c.count("requests admitted by a policy", 1)
 	}
+}
+
+// sendWith is the front-end's loop, as far as it concerns credentials.
+func (f *front) sendWith(ctx context.Context, checker *credential.Checker, held *credential.Set, command *partition.Command, request partition.Request) (err error) {
+	sent := credential.Carried{From: held}
+	for again := true; again; {
+		if err = checker.Attach(ctx, &sent, &request); err != nil {
+			break
+		}
+		_, err = f.executor.Execute(ctx, command, request)
+		again, err = sent.Review(ctx, command, &request, err)
+	}
+	return err
 }

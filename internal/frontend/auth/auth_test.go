@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"strake/internal/clock"
+	"strake/internal/frontend/credential"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
 	"strake/internal/object/account"
@@ -100,8 +101,16 @@ func (w *world) emptyRead() *partition.Command {
 }
 
 // command sends one for a request that has been authenticated.
-func (w *world) command(r *rest.Request) error {
-	_, err := w.Authorizer.Execute(r.Context(), r.Credentials(), w, w.emptyRead(), &partition.Request{Key: []byte(r.Account + "/box")})
+func (w *world) command(r *rest.Request) (err error) {
+	ctx, command, request := r.Context(), w.emptyRead(), partition.Request{Key: []byte(r.Account + "/box")}
+	sent := credential.Carried{From: r.Credentials()}
+	for again := true; again; {
+		if err = w.Checker().Attach(ctx, &sent, &request); err != nil {
+			break
+		}
+		_, err = w.Execute(ctx, command, request)
+		again, err = sent.Review(ctx, command, &request, err)
+	}
 	return err
 }
 

@@ -13,26 +13,38 @@ const maxCreateAttempts = 8
 
 var errAccountGone = failed("The account has been deleted.")
 
-// Create has send execute a command that Creates, unless the account of its key has been deleted. It makes
-// a delete that is under way start again, and so see what was created.
-func (a *Authorizer) Create(ctx context.Context, request partition.Request, send func(partition.Request) ([]byte, error)) ([]byte, error) {
-	name, d := string(keys.Tenant(keys.Boundary(request.Key))), a.directory
-	for range maxCreateAttempts {
-		v := d.current.Load()
-		if v.accounts[name] == nil {
-			return nil, errAccountGone
-		}
-		request.Guard = v.snapshot.Guard(name)
-		reply, err := send(request)
-		if rpc.CodeOf(err) != rpc.Stale {
-			return reply, err
-		}
-		if err = v.snapshot.Overtake(ctx, d.executor); err == nil {
-			_, err = d.refresh(ctx)
-		}
-		if err != nil {
-			return nil, rpc.Errorf(rpc.Unavailable, "the account may be being deleted: %v", err)
-		}
+// Creation guards a command that Creates against the delete of its account.
+type Creation struct {
+	directory *directory
+	by        *view // That of the latest guard.
+	attempts  int
+}
+
+// NewCreation is for one command.
+func (a *Authorizer) NewCreation() Creation { return Creation{directory: a.directory} }
+
+// Guard comes before each attempt. It fails if the account of the command's key has been deleted.
+func (c *Creation) Guard(key []byte) (partition.Guard, error) {
+	name := string(keys.Tenant(keys.Boundary(key)))
+	c.by = c.directory.current.Load()
+	if c.by.accounts[name] == nil {
+		return partition.Guard{}, errAccountGone
 	}
-	return nil, rpc.Errorf(rpc.Unavailable, "the account is being deleted")
+	return c.by.snapshot.Guard(name), nil
+}
+
+// Overtake follows an attempt whose guard was stale. It makes a delete that is under way start again, and so see what is created.
+func (c *Creation) Overtake(ctx context.Context) error {
+	err := c.by.snapshot.Overtake(ctx, c.directory.executor)
+	if err == nil {
+		_, err = c.directory.refresh(ctx)
+	}
+	c.attempts++
+	switch {
+	case err != nil:
+		return rpc.Errorf(rpc.Unavailable, "the account may be being deleted: %v", err)
+	case c.attempts == maxCreateAttempts:
+		return rpc.Errorf(rpc.Unavailable, "the account is being deleted")
+	}
+	return nil
 }

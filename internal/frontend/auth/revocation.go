@@ -8,7 +8,6 @@ import (
 
 	"strake/internal/frontend/credential"
 	"strake/internal/frontend/rest"
-	"strake/internal/partition"
 )
 
 var (
@@ -83,10 +82,8 @@ func (a *Authorizer) add(r *rest.Request, c *credential.Credential, version cred
 	}
 }
 
-// Execute runs a command of a request that has credentials, as credential.Checker.Execute does.
-func (a *Authorizer) Execute(ctx context.Context, credentials *credential.Set, router partition.Executor, command *partition.Command, request *partition.Request) ([]byte, error) {
-	return a.checker.Execute(ctx, credentials, router, command, request)
-}
+// Checker has owners check the credentials that admit requests here.
+func (a *Authorizer) Checker() *credential.Checker { return a.checker }
 
 // Confirm comes before the answer to a request that has changed nothing. If it fails, that answer must not be given.
 func (a *Authorizer) Confirm(r *rest.Request) error {

@@ -39,12 +39,25 @@ func (o *owner) Execute(_ context.Context, _ *partition.Command, request partiti
 	return nil, nil
 }
 
+// send is the front-end's loop, as far as it concerns credentials.
+func (o *owner) send(ctx context.Context, checker *Checker, set *Set, command *partition.Command, request partition.Request) (err error) {
+	sent := Carried{From: set}
+	for again := true; again; {
+		if err = checker.Attach(ctx, &sent, &request); err != nil {
+			break
+		}
+		_, err = o.Execute(ctx, command, request)
+		again, err = sent.Review(ctx, command, &request, err)
+	}
+	return err
+}
+
 // writeRow sends a command whose key lies in the memory that it gives up, as that of a table's write does.
 func (o *owner) writeRow(t *testing.T, admittedBy uint64) (*Checker, *Set) {
 	checker, set := NewChecker(o, clock.NewDeadline(clock.Source{})), new(Set)
 	set.Add(&Credential{Source: o}, Version{Scope: keyScope, Number: admittedBy})
 	memory := []byte("acme/table/rows/1/p")
-	must.Get(checker.Execute(t.Context(), set, o, &partition.Command{Effect: partition.Writes}, &partition.Request{Key: memory, Recycle: memory}))
+	must.Succeed(t, o.send(t.Context(), checker, set, &partition.Command{Effect: partition.Writes}, partition.Request{Key: memory, Recycle: memory}))
 	return checker, set
 }
 
@@ -86,8 +99,7 @@ func TestCommandsThatAreRejectedTogetherShareARefusalOrLeaveInTime(t *testing.T)
 		checker := NewChecker(o, clock.NewDeadline(clock.Source{}))
 		set.Add(&Credential{Source: source}, Version{Scope: keyScope, Number: 1})
 		send := func(ctx context.Context) error {
-			_, err := checker.Execute(ctx, set, o, access.EmptyRead, &partition.Request{Key: []byte("acme")})
-			return err
+			return o.send(ctx, checker, set, access.EmptyRead, partition.Request{Key: []byte("acme")})
 		}
 		var commands sync.WaitGroup
 		for range 32 {

@@ -57,6 +57,8 @@ type Credential struct {
 	// Anonymous says that the request has shown no key, so its account is not charged for its empty reads.
 	Anonymous bool
 
+	admittedBy [1]partition.Guard // It never changes, so most commands can refer to it.
+
 	mu        sync.Mutex
 	lookingUp *lookUp // The one under way, if any.
 	version   Version
@@ -84,6 +86,13 @@ func (c *Credential) carried() (Version, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.version, !c.Optional || !c.confirmed && !c.withdrawn
+}
+
+func (c *Credential) appendGuard(guards []partition.Guard, v Version) []partition.Guard {
+	if len(guards) == 0 && c.admittedBy[0] == v.guard() {
+		return c.admittedBy[:]
+	}
+	return append(guards, v.guard())
 }
 
 // Renew looks the credential up at its owner, and fails if it no longer admits the request.

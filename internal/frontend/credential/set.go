@@ -19,6 +19,9 @@ type Set struct {
 // Add records that a version of a credential has admitted the request.
 func (s *Set) Add(c *Credential, version Version) {
 	c.version = version
+	if version.Scope != nil {
+		c.admittedBy[0] = version.guard()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.credentials == nil {

@@ -106,7 +106,7 @@ func (f *filling) Execute(ctx context.Context, command *partition.Command, reque
 		}
 		request.Credentials = []partition.Guard{{Scope: f.catalog.service.Scope(f.staging.Account), Version: f.version}}
 		reply, err = f.catalog.executor.Execute(ctx, command, request)
-		if _, stale := partition.StaleScope(err); !stale {
+		if _, stale := err.(partition.StaleCredential); !stale {
 			return reply, err
 		}
 		f.version = 0

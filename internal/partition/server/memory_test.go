@@ -29,7 +29,8 @@ func TestAWriteWhoseReplyIsOverItsLimitIsNotApplied(t *testing.T) {
 				Request: partition.Request{Key: []byte("account/key"), ReplyLimit: try.limit},
 			}
 			_, err := b.server.config.Endpoint.Peer(serverAddr).Call(b.Context(), partition.Execute, envelope.AppendHead(nil), nil)
-			if partition.ReplyLimitNeeded(err) != try.needed || (err == nil) != (try.needed == 0) || applied != try.appliedBefore {
+			needed, _ := partition.ParseFailure(err).(partition.NeedsReplyLimit)
+			if int(needed) != try.needed || (err == nil) != (try.needed == 0) || applied != try.appliedBefore {
 				b.Errorf("%+v: got %v, and applied before: %t", try, err, applied)
 			}
 		}

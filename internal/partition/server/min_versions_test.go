@@ -130,7 +130,7 @@ func TestNoCommandOutlastsTheRevocationOfItsCredential(t *testing.T) {
 				return awaitDurable(b.Context(), outcome)
 			}
 			expectStale := func(when string, err error) {
-				if scope, stale := partition.StaleScope(err); !stale || scope != "acme/keys" {
+				if scope, stale := partition.ParseFailure(err).(partition.StaleCredential); !stale || scope != "acme/keys" {
 					t.Errorf("effect %d, %s: got %v", effect, when, err)
 				}
 			}
