@@ -117,9 +117,6 @@ type Tx interface {
 	// MinVersion is the range's for a scope.
 	MinVersion(scope string) uint64
 
-	// Admits reports whether the range's minimum versions let a second guard pass. Unlike the request's own, it is not checked again as the command commits.
-	Admits(guard Guard) bool
-
 	// LeastVersion is above every version that a range may have forgotten, by a forced recovery or a forced seal, or 0
 	// if there has been neither. Whatever counts the versions of a Guard goes on from there, since ranges refuse lower ones.
 	LeastVersion() uint64

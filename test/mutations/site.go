@@ -6,7 +6,7 @@ var siteMutations = []mutation{
 		one("object/site/apply.go", "i.Stamp() <= last || ", "")},
 
 	{6, "the secondary applies a repeat whose mark has gone",
-		one("object/site/apply.go", " || !a.tx.Admits(a.notSynced)", "")},
+		one("object/site/apply.go", " || !a.notSynced.Passes(a.tx)", "")},
 
 	{2, "a promoted site applies the old primary's changes", []edit{
 		{"object/site/apply.go", "standing.Term != term || standing.Role != partition.Secondary", "standing.Term == 0"},

@@ -25,7 +25,7 @@ func (b *uploads) loadMarkKey() []byte { return b.uploadKey(&Body{UploadID: "loa
 // The caller holds the locks on the boundaries, and raises no minimum version itself.
 func MarkLoading(tx partition.Tx, scope string, boundaries [][]byte) {
 	mark := loadMark{scope}
-	if begun := mark.begun(); len(boundaries) > 0 && tx.Admits(begun) {
+	if begun := mark.begun(); len(boundaries) > 0 && begun.Passes(tx) {
 		begun.Version++
 		tx.RaiseMinVersion(begun)
 	}
@@ -41,7 +41,7 @@ func (b *rows) outwaitLoad(due []byte) (loading bool, err error) {
 	var mark loadMark
 	key := b.uploads.loadMarkKey()
 	_, found, err := b.get(key, &mark)
-	loading = err == nil && found && !b.tx.Admits(mark.begun()) && b.tx.Admits(partition.Guard{Scope: mark.scope})
+	loading = err == nil && found && !mark.begun().Passes(b.tx) && partition.Guard{Scope: mark.scope}.Passes(b.tx)
 	if loading && bytes.Equal(due, key) {
 		b.put(key, &mark, nil, uploadLife)
 	}

@@ -100,7 +100,7 @@ func runWrite(tx partition.Tx, request partition.Request) ([]byte, error) {
 		boundaries = append(boundaries, keys.Boundary(r.Key))
 	}
 	tx.Lock(slices.CompactFunc(boundaries, bytes.Equal)...)
-	if !tx.Admits(partition.Guard{Scope: b.Scope}) { // If the fence comes after this, a queue's EndLoad waits for the lock.
+	if !(partition.Guard{Scope: b.Scope}).Passes(tx) { // If the fence comes after this, a queue's EndLoad waits for the lock.
 		return nil, ErrFenced
 	}
 	for _, c := range b.Chunks {

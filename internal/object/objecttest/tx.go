@@ -168,10 +168,6 @@ func (t *tx) DateAfter(date time.Time) {
 	}
 }
 
-func (t *tx) Admits(guard partition.Guard) bool {
-	return guard.Version >= t.in.minVersions[guard.Scope]
-}
-
 func (t *tx) Assignment() partition.Assignment {
 	return partition.Assignment{Epoch: stream.Epoch(t.store.Epoch.Load())}
 }

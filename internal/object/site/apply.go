@@ -126,7 +126,7 @@ func (a *applier) applyAll(chain []item) (stoppedAt []byte, err error) {
 		i := chain[0]
 		a.notSynced.Version = uint64(i.Stamp())
 		switch {
-		case i.Stamp() <= last || !a.tx.Admits(a.notSynced):
+		case i.Stamp() <= last || !a.notSynced.Passes(a.tx):
 		case i.Stamp() > a.latest:
 			return nil, errEarly
 		case len(i.Value) == 0: // It has a message to itself.
@@ -301,7 +301,7 @@ func ExpireMark(tx partition.Tx, key []byte) error {
 		return err
 	}
 	account := string(keys.Tenant(keys.Boundary(key)))
-	if term, stamp := parseMark(mark); term == tx.Standing(account).Term && tx.Admits(unsynced(account, term, stamp)) {
+	if term, stamp := parseMark(mark); term == tx.Standing(account).Term && unsynced(account, term, stamp).Passes(tx) {
 		mark.ExpiresAt = tx.RunTime().Add(2 * markLife).Truncate(markLife)
 		tx.Put(key, mark)
 	} else {

@@ -179,8 +179,6 @@ func (v *minVersions) crossesBaseLocked(request *partition.Request, used baseUse
 
 func (t *tx) MinVersion(scope string) uint64 { return t.r.versions.byScope().of(scope) }
 
-func (t *tx) Admits(guard partition.Guard) bool { return t.r.versions.byScope().admits(guard) }
-
 func (t *tx) LeastVersion() uint64 {
 	t.view()
 	base, err := t.r.versions.baseAt(max(t.seen, t.r.commits.inherited))

@@ -47,7 +47,7 @@ func (s spared) after(minimum partition.Guard, resource string, before uint64) s
 	if len(s) < maxSparedEntries {
 		maps.Copy(next, s)
 	}
-	if _, known = next[all]; !known {
+	if _, kept := next[all]; !kept {
 		next[all] = before
 	}
 	next[one] = max(next[one], minimum.Version)
