@@ -8,6 +8,12 @@ var extentMutations = []mutation{
 		one("stream/extent/copy_writer.go", "w.offset == w.length || ", "")},
 	{1, "a directory is not synced",
 		one("stream/extent/filecache.go", "durable := f.durable", "durable := true")},
+	{1, "the name of a copy is not synced before the file that it replaces is removed",
+		one("stream/extent/copy.go", "return c.fs.SyncDir(filesDir)", "return nil")},
+	{1, "a start prefers the file that a copy was replacing",
+		one("stream/extent/recover.go", "return a.generation > b.generation", "return a.generation < b.generation")},
+	{1, "a removed segment is cut short before the loss of its name is synced",
+		one("stream/extent/journal/remove.go", "err = j.syncNames()", "")},
 	{1, "a failed sync is forgiven",
 		one("stream/extent/file_writer.go", "w.table.damageLocked(r, r.length, cause)", "")},
 
@@ -32,10 +38,15 @@ var extentMutations = []mutation{
 	{10, "checksums are not checked",
 		one("stream/block.go", "binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli)^r.At.mask()", "false")},
 
+	{13, "removed segments keep their space on a disk that is short of it",
+		one("stream/extent/journal/remove.go", "j.nameless[kept].size <= room", "room != 1")},
+
 	{15, "a block's checksum does not cover its position",
 		one("stream/block.go", "return uint32(uint64(p.Extent)*0x9e3779b97f4a7c15>>32) + uint32(p.Offset)", "return 0")},
 	{15, "a journal batch is believed at any offset",
 		one("stream/extent/journal/batch.go", "stamp + uint64(offset)*0x9e3779b97f4a7c15", "stamp")},
+	{15, "a sealed file that is shorter than its name says is trusted",
+		one("stream/extent/recover.go", "case f.size < r.length:", "case false:")},
 	{15, "a hung disk is not reported",
 		one("stream/extent/health.go", "h.hung = hung", "")},
 	{15, "files that were removed under a node are not missed",

@@ -24,6 +24,9 @@ var logMutations = []mutation{
 	{6, "a hedge skips the records that are in flight to another extent",
 		one("stream/client/log_send.go", "l.batches[i].last > e.sentThrough", "l.batches[i].flights == 0 || i == len(l.batches)-1 && l.batches[i].last > e.sentThrough")},
 
+	{10, "a read from the node's own replica ignores a bad checksum",
+		one("stream/client/read_cached.go", "if err != nil { // Read will report the damage.", "if err != nil && false {")},
+
 	{14, "a read is accepted though a replica's clock shows that its owner was paused",
 		one("stream/stamps/read.go", " || r.clock > ranAt+JumpTolerance:", ":")},
 	{14, "frames do not move the deadline clock",
@@ -35,6 +38,8 @@ var logMutations = []mutation{
 	{14, "a read is answered though a pause may have ended its signature",
 		one("partition/router/router.go", "lapsed != nil {", "lapsed != nil && false {")},
 
+	{17, "one slow replica holds up all of a server's logs",
+		one("stream/client/log_rounds.go", "maxRoundWait = 300 * time.Microsecond", "maxRoundWait = time.Second")},
 	{17, "a clock that keeps jumping ahead is still sent to other nodes",
 		one("health/clock.go", "deadlines.Eject(watch.Ejected())", "")},
 	{14, "an owner that was paused tells front-ends its old time as certain",

@@ -107,6 +107,27 @@ func TestInterruptedCopyKeepsTheOldReplica(t *testing.T) {
 	}
 }
 
+// The steps that shrink a file are not synced, so a crash may keep any of them, and may bring its name back.
+func TestACrashAsAReplacedFileIsRemovedLeavesAWholeReplica(t *testing.T) {
+	for run := range 24 {
+		withSources(t, stream.Blobs, uint64(run), func(_, _, target *rig, stored []byte, request stream.CopyRequest) {
+			if len(stored) <= freeStepBytes {
+				target.t.Fatalf("a file of %d bytes is removed in one step", len(stored))
+			}
+			call(target, stream.Copy, request)
+			call(target, stream.Copy, request)
+			target.disk.CrashAfter(1 + run%4)
+			time.Sleep(2 * maintenanceInterval)
+			for range 2 { // The first start finds both files, and removes one.
+				target.crashAndRestart()
+				target.wantFence(1, stream.Restarted, len(stored))
+				target.wantStored(1, stored)
+				time.Sleep(2 * maintenanceInterval)
+			}
+		})
+	}
+}
+
 func TestDeleteCallsOffACopy(t *testing.T) {
 	withSources(t, stream.Rows, 1, func(_, _, target *rig, _ []byte, request stream.CopyRequest) {
 		target.disk.SetLatency(time.Second)

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+// A replica that is slow holds up its own log. The server's other logs must not wait for its answer, nor may every record make a round of its own.
+func TestARoundHoldsUpTheNextOnlyBriefly(t *testing.T) {
+	withCrowd(t, 1, 2, func(c *crowd) {
+		const slow = 50 * time.Millisecond
+		client, first, second := c.clients[0], c.owners[0], c.owners[1]
+		sent := func() int64 { return client.counters.logAppends.Load() }
+		time.Sleep(time.Second)
+		c.nodes["c"].disk.SetLatency(slow)
+
+		before := sent()
+		first.sent = first.log.Append(nil, []byte("leaves at once"))
+		time.Sleep(time.Microsecond)
+		for range 3 {
+			second.sent = second.log.Append(nil, []byte("gathers"))
+			time.Sleep(time.Microsecond)
+		}
+		if got := sent() - before; got != 1 {
+			c.Errorf("%d appends left at once, want only the first", got)
+		}
+		time.Sleep(time.Millisecond)
+		if got := sent() - before; got != 2 || first.durable.Load() == first.sent {
+			c.Errorf("while the first round was unanswered %d appends left, want one for each log", got)
+		}
+		c.awaitAll()
+	})
+}
