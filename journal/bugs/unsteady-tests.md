@@ -102,3 +102,25 @@ A fence does not wait for a node that is called unreachable. The old owner's rep
 
 We first took a missing extent for a truncation, which passed 200 runs of 200. A second reader refused that, since a run that missed the case would have passed.
 The sound replica is now 10 ms from the leader, as in [the bug's own script](lone-tail-stalls-failover.md), and a missed case fails. It passed 260 runs of 260 with the detector, and without the fix it fails 10 of 10.
+
+A second reader finds the test as strict as it was: its assertions and limits are unchanged, and a run that misses the case fails.
+
+## A drain whose fence crossed an append
+
+`TestARebootCopiesNothing` failed once in CI, and only the end of its log was kept. Its last step, which should wait 15 s for repair, had taken none, so something had been copied already. The test was right, and is unchanged.
+
+Writers are not told of a drain. After 2 s the stream manager fences each open extent on the node, and an append that is on its way can reach two replicas before the fence and one after it.
+The seal passes over the shortest replica, in case its machine was rolled back. So it kept that append, called the third replica broken, and had the whole extent copied. Nothing was at risk, but a blob extent can have 512 MiB.
+
+| attempt to show it | runs that copied |
+| --- | --- |
+| the test as it is, at a load average of 40 to 70 | 0 of 30 |
+| 20 drains of one cluster under five times the load | 0 of 20 |
+| three short reboots in each of 48 clusters, eight at once on six cores, with seals and copies logged | 2 of 144, each with lengths that differed by one append |
+| the same with 4 ms added to the links to one node, which probably only made the writers avoid it | 0 of 36 |
+
+Sealing at the shortest replica would give up the defence against a machine that was rolled back. Fencing the replicas in turn only moves the race, and telling the writers would need a new message.
+But a writer whose append was refused seals the extent itself, at once, and at a length that all three replicas have. So when the manager fences a sound extent and cannot tell that all three have its tail, it now leaves the seal to the writer for 2 s, and then goes by the rule.
+Takeovers, and extents with a node that has failed, do not wait. The price is that many drains take 4 s and not 2, since a third replica that answers 5 ms late leaves the tail in doubt too.
+
+`TestADrainThatCrossesAnAppendCopiesNothing` sets the race up, and fails without the fix.

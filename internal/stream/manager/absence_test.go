@@ -51,6 +51,33 @@ func TestAnAnnouncedRebootCopiesNothing(t *testing.T) {
 	})
 }
 
+// The fence that empties a drained node can reach one replica before an append, and the others after it.
+func TestADrainThatCrossesAnAppendCopiesNothing(t *testing.T) {
+	for name, writerAnswers := range map[string]bool{"the writer seals": true, "the writer has stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 4, 1, func(c *cluster) {
+				log, _ := c.openLog()
+				c.append(log, 2, log.Replicas[:2]...)
+				call(c.leaderState, stream.Drain, stream.Selection{Node: "a1", AwayFor: time.Hour})
+				c.await("the fence", 2*sealDelay, func() bool { return !c.inventory("c1")[0].Writable })
+				time.Sleep(sealDelay / 2)
+				if !writerAnswers {
+					call(c.leaderState, stream.Undrain, stream.Selection{Node: "a1"})
+					c.await("the seal", sealDelay, func() bool { return c.locate(log.ID).Sealed })
+					c.wantSealed(log, 3)
+					c.awaitOrder(5 * time.Second)
+					return
+				}
+				c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: log.ID, Length: 2 * piece}}})
+				c.awaitOrder(5 * time.Second)
+				if copied := c.status().Repair.BytesCopied; copied > 0 {
+					c.Errorf("%d bytes were copied", copied)
+				}
+			})
+		})
+	}
+}
+
 func TestAnAnnouncedAbsenceEndsAndNeverRisksALastCopy(t *testing.T) {
 	withCluster(t, 5, 1, func(c *cluster) {
 		endangered, short := c.write(stream.Rows, "a1", "b1", "c1"), c.write(stream.Rows, "a1", "c1", "d1")

@@ -180,7 +180,9 @@ func (sl *sealer) sealBatch(extents []*extent, described []stream.Extent) {
 	ctx := sl.term.Context()
 	err := sl.term.Sync(ctx)
 	if err == nil {
-		err = sl.sealFenced(sl.fence(ctx, described))
+		f := sl.fence(ctx, described)
+		sl.leaveToWriters(f)
+		err = sl.sealFenced(f)
 	}
 	if err == nil {
 		err = sl.term.Sync(ctx)
@@ -195,5 +197,22 @@ func (sl *sealer) sealBatch(extents []*extent, described []stream.Extent) {
 				sl.sealAt[e] = sl.now + sealDelay
 			}
 		}
+	})
+}
+
+// leaveToWriters takes the extents that were sound until now out of a fencing, if it may have crossed an append. A seal by the rule
+// could keep that append, and the replica that refused it would then need a copy of the whole extent. The writer has been refused
+// too, and seals at a length that all three have. If it does not, the next try goes by the rule.
+func (sl *sealer) leaveToWriters(f *fencing) {
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
+	f.extents = slices.DeleteFunc(f.extents, func(described stream.Extent) bool {
+		e := sl.meta.extents[described.ID]
+		if r, _ := SealRule(f.evidence[described.ID].reports); !r.Unconfirmed || e == nil || e.sealed || e.isFinished() {
+			return false
+		}
+		e.stuck = true
+		sl.assessor.assess(e)
+		return true
 	})
 }
