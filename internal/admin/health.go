@@ -39,6 +39,8 @@ type Health struct {
 
 	CertificateExpiry int64 `cbor:"CertificateExpiry"` // Of the first of its certificates, in Unix seconds; or 0 without TLS.
 
+	Strained bool `cbor:"Strained,omitempty"` // It is a front-end whose clients had better use others.
+
 	Dashboard string `cbor:"Dashboard,omitempty"` // The URL of its admin port.
 
 	// CommonFormat is the newest format that 0.8.0 and the node both know. That release's finalize goes by it, and so
@@ -47,7 +49,7 @@ type Health struct {
 }
 
 // Ready reports whether a load balancer should send the node requests.
-func (h Health) Ready() bool { return h.Waiting == "" && h.State < health.FailSlow }
+func (h Health) Ready() bool { return h.Waiting == "" && h.State < health.FailSlow && !h.Strained }
 
 // probe asks those nodes that seem to be up whether they agree.
 func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {

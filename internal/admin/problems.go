@@ -20,7 +20,10 @@ type NodeHealth struct {
 // describeHealth says what was seen of a node, which has been relieved of so many ranges, and what was done.
 func describeHealth(v health.Status, relieved int) *NodeHealth {
 	var done string
+	state := v.State.String()
 	switch v.State {
+	case health.Healthy:
+		state, done = "strained", fmt.Sprintf("its machine is spared ranges, logs and clients for at least another %v", v.Left.Round(time.Second))
 	case health.Recovering:
 		done = fmt.Sprintf("it is on probation for another %v, and gets new work only if no other node can take it", v.Left.Round(time.Second))
 	case health.SlowDisk:
@@ -31,7 +34,7 @@ func describeHealth(v health.Status, relieved int) *NodeHealth {
 	if relieved > 0 {
 		done = count(relieved, "range was", "ranges were") + " taken from it; " + done
 	}
-	return &NodeHealth{State: v.State.String(), Seen: v.Seen, Done: done, Seconds: int64(v.For.Seconds()), Failures: v.Failures}
+	return &NodeHealth{State: state, Seen: v.Seen, Done: done, Seconds: int64(v.For.Seconds()), Failures: v.Failures}
 }
 
 func (h *NodeHealth) String() string { return h.State + ": " + h.Seen + "; " + h.Done }

@@ -8,13 +8,14 @@ import (
 
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
-		"Link":       Link{},
-		"Status":     Status{},
-		"advice":     advice{},
-		"assignment": assignment{},
-		"finding":    finding{},
-		"report":     report{},
-		"slowness":   slowness{},
-		"standing":   standing{},
+		"Link":          Link{},
+		"Status":        Status{},
+		"advice":        advice{},
+		"assignment":    assignment{},
+		"finding":       finding{},
+		"machineRecord": machineRecord{},
+		"report":        report{},
+		"slowness":      slowness{},
+		"standing":      standing{},
 	})
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,16 +23,19 @@ const (
 type cluster struct {
 	nodes        map[string]*node // By address.
 	ring         []*node          // Those that report, with the racks taking turns.
+	machines     map[string]*machine
 	standings    []standing
+	edition      int64     // Of the standings. It begins at random, so that no two leaders have the same.
 	spacing      int       // See advice.Spacing.
 	saturatedAt  time.Time // When any node last said that it could not keep up.
 	lastEjection struct {
 		at   time.Time
 		rack string
 	}
-	changed    []*node // Whose state has changed, until the caller takes them.
-	alerts     []alert // Until the caller sends them.
-	hasOverdue bool    // Some node has become overdue, until the caller takes note.
+	changed         []*node    // Whose state has changed, until the caller takes them.
+	changedMachines []*machine // Likewise, those that have begun or ceased to count as strained.
+	alerts          []alert    // Until the caller sends them.
+	hasNews         bool       // Some node has become overdue, or its strain has changed, until the caller takes note.
 }
 
 type node struct {
@@ -39,6 +43,10 @@ type node struct {
 	record
 	evidence
 	heardAt              time.Time // Zero if it has never reported.
+	machine              *machine  // Nil until then.
+	strain               Strain
+	lost                 float64
+	servesClients        bool
 	backlog              time.Duration
 	overloaded           bool
 	typical              time.Duration
@@ -54,7 +62,9 @@ type node struct {
 	place                int                        // In the ring, or -1.
 }
 
-func newCluster() *cluster { return &cluster{nodes: map[string]*node{}} }
+func newCluster() *cluster {
+	return &cluster{nodes: map[string]*node{}, machines: map[string]*machine{}, edition: 1 + rand.Int64N(1<<62)}
+}
 
 func (n *node) asObserver() observer { return observer{n.member.ID, n.member.Rack} }
 
@@ -87,8 +97,11 @@ func (c *cluster) hear(r report, now time.Time) {
 	if from.heardAt.IsZero() && r.Standing.State != Healthy && from.state == Healthy {
 		c.set(from, record{state: Recovering, since: now, failures: r.Standing.Failures, seen: "it failed under the last leader"})
 	}
+	if from.heardAt.IsZero() {
+		from.machine = c.machineOf(r.From.Addr, r.Machine, now)
+	}
 	from.member, from.heardAt, from.backlog, from.typical = r.From, now, r.Backlog, r.Typical
-	from.overloaded = r.Overloaded
+	from.overloaded, from.lost, from.servesClients = r.Overloaded, r.Lost, r.ServesClients
 	probed, answering, isolated := c.countFindings(from, r.Findings, now)
 	if !isolated {
 		from.isolatedSince = time.Time{}
@@ -152,8 +165,7 @@ func (c *cluster) tick(now time.Time) {
 	ringChanged := false
 	for addr, n := range c.nodes {
 		if now.Sub(n.heardAt) > forgetAfter && now.Sub(n.since) > forgetAfter {
-			c.set(n, record{})
-			delete(c.nodes, addr)
+			c.forget(addr, n)
 		}
 		n.age(now)
 		ringChanged = ringChanged || (n.place >= 0) != n.belongsInRing(now)
@@ -164,7 +176,21 @@ func (c *cluster) tick(now time.Time) {
 	for _, n := range c.ring {
 		c.evaluate(n, now)
 	}
+	c.judgeMachines(now)
 	c.spaceProbes(now)
+}
+
+// forget also drops the node's machine, unless another node is known there.
+func (c *cluster) forget(addr string, n *node) {
+	n.record, n.strain = record{}, Unstrained
+	c.publish(n)
+	delete(c.nodes, addr)
+	for _, other := range c.nodes {
+		if other.machine == c.machines[MachineOf(addr)] {
+			return
+		}
+	}
+	delete(c.machines, MachineOf(addr))
 }
 
 func (c *cluster) evaluate(n *node, now time.Time) {
@@ -176,7 +202,7 @@ func (c *cluster) evaluate(n *node, now time.Time) {
 	c.set(n, n.advance(diagnosis, n.suspicion(), n.isReporting(now), now))
 	wasOverdue := n.overdue
 	n.overdue = n.state < Unreachable && n.isAgreed(n.awaiting) && !n.isSaturated(now) && !c.isShortOfProcessors()
-	c.hasOverdue = c.hasOverdue || n.overdue && !wasOverdue
+	c.hasNews = c.hasNews || n.overdue && !wasOverdue
 }
 
 // blame puts a healthy node on probation.
@@ -196,17 +222,27 @@ func (c *cluster) set(n *node, next record) {
 	if was == Healthy && next.state >= FailSlow {
 		c.lastEjection.at, c.lastEjection.rack = next.since, n.member.Rack
 	}
+	c.publish(n)
+}
+
+// publish brings the node's standing up to date.
+func (c *cluster) publish(n *node) {
+	c.edition++
 	// Answers that are still being encoded have the old list, so it is not changed in place.
 	c.standings = slices.DeleteFunc(slices.Clone(c.standings), func(s standing) bool { return s.Addr == n.member.Addr })
-	if next.state != Healthy {
-		c.standings = append(c.standings, standing{Addr: n.member.Addr, State: next.state, Failures: next.failures})
+	if state := n.state.withStrain(n.strain); state != Healthy {
+		c.standings = append(c.standings, standing{Addr: n.member.Addr, State: state, Failures: n.failures})
 	}
 }
 
 func (n *node) status(now time.Time) Status {
-	return Status{
+	status := Status{
 		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
 		Failures: n.failures, Overdue: n.overdue, ReachableByPeers: n.isReachableByPeers(now),
-		PartiallyPartitioned: n.partiallyPartitioned && n.isReporting(now),
+		PartiallyPartitioned: n.partiallyPartitioned && n.isReporting(now), Strain: n.strain,
 	}
+	if n.strain != Unstrained && n.state == Healthy {
+		status.Seen, status.Left, status.Failures = n.machine.seen, n.machine.Left, n.machine.Failures
+	}
+	return status
 }

@@ -78,13 +78,13 @@ func (d *Detector) StatusOn(member rpc.Node) Status {
 	return Status{}
 }
 
-// Statuses lists those on nodes that are not healthy, by address.
+// Statuses lists those on nodes that are not healthy or are on strained machines, by address.
 func (d *Detector) Statuses() (statuses []Status) {
 	if s := d.leaderState.Holder(); s != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, n := range s.cluster.nodes {
-			if n.state != Healthy {
+			if n.state != Healthy || n.strain != Unstrained {
 				statuses = append(statuses, n.status(time.Now()))
 			}
 		}
@@ -143,7 +143,7 @@ func (s *session) exchange(r report) (a advice, err error) {
 	}
 	now := time.Now()
 	s.cluster.hear(r, now)
-	return s.cluster.advise(r.From.Addr, now), nil
+	return s.cluster.advise(r, now), nil
 }
 
 func (s *session) locked(step func()) { s.change(func(*cluster) { step() }) }
@@ -157,7 +157,11 @@ func (s *session) change(step func(*cluster)) {
 		s.log.Info("a node's health has changed",
 			"peer", cmp.Or(n.member.ID, n.member.Addr), "state", n.state, "seen", n.seen, "failures", n.failures)
 	}
-	if len(s.cluster.changed) > 0 || s.cluster.hasOverdue {
+	for _, m := range s.cluster.changedMachines {
+		s.log.Info("a machine's strain has changed",
+			"machine", MachineOf(m.nodes[0].member.Addr), "strained", m.strain != Unstrained, "seen", m.seen, "failures", m.Failures)
+	}
+	if len(s.cluster.changed) > 0 || s.cluster.hasNews {
 		for _, signal := range s.listeners {
 			signal.Notify()
 		}
@@ -166,5 +170,5 @@ func (s *session) change(step func(*cluster)) {
 		// A watcher that misses this probes the node within a second anyway.
 		s.endpoint.Peer(a.watcher).Send(lookClosely, []byte(a.subject), nil, func(rpc.Reply, error) {})
 	}
-	s.cluster.changed, s.cluster.alerts, s.cluster.hasOverdue = nil, nil, false
+	s.cluster.changed, s.cluster.changedMachines, s.cluster.alerts, s.cluster.hasNews = nil, nil, nil, false
 }

@@ -14,6 +14,7 @@
 //  5. A node regains trust only by a probation, which doubles each time that it fails again.
 //  6. What a process sends and keeps for probing does not grow with the cluster, and what one gets grows little.
 //  7. A short silence fails a node only if none of its watchers hears from it, and it has not said that it is saturated.
+//  8. At most a fifth of the machines count as strained, and never so many that fewer than three racks remain.
 package health
 
 import (
@@ -45,11 +46,22 @@ func (s State) String() string {
 type Status struct {
 	Node                 rpc.Node      `cbor:"Node"` // Only Addr is set if the node has never reported to this failure detector.
 	State                State         `cbor:"State"`
-	Seen                 string        `cbor:"Seen"`     // What its callers last held against it.
-	For                  time.Duration `cbor:"For"`      // How long it has been in this state.
-	Left                 time.Duration `cbor:"Left"`     // Of its probation, while it is Recovering.
-	Overdue              bool          `cbor:"Overdue"`  // Callers in two racks have waited a third of the time that would make it Unreachable.
-	ReachableByPeers     bool          `cbor:"Vouched"`  // Its reports have stopped, but it answers callers in two racks. The leader's link may be at fault.
-	PartiallyPartitioned bool          `cbor:"HemmedIn"` // Its links reach too few racks for a write, though the nodes beyond them are well.
-	Failures             int           `cbor:"Failures"` // Since it was last healthy for long.
+	Seen                 string        `cbor:"Seen"`             // What its callers last held against it.
+	For                  time.Duration `cbor:"For"`              // How long it has been in this state.
+	Left                 time.Duration `cbor:"Left"`             // Of its probation, while it is Recovering.
+	Overdue              bool          `cbor:"Overdue"`          // Callers in two racks have waited a third of the time that would make it Unreachable.
+	ReachableByPeers     bool          `cbor:"Vouched"`          // Its reports have stopped, but it answers callers in two racks. The leader's link may be at fault.
+	PartiallyPartitioned bool          `cbor:"HemmedIn"`         // Its links reach too few racks for a write, though the nodes beyond them are well.
+	Failures             int           `cbor:"Failures"`         // Since it was last healthy for long.
+	Strain               Strain        `cbor:"Strain,omitempty"` // Of its machine. If the node is otherwise Healthy, Seen, Left and Failures are the machine's.
+}
+
+// StateForData is the state by which replicas are placed and read. A strained machine is as bad for those as a slow disk.
+func (s Status) StateForData() State { return s.State.withStrain(s.Strain) }
+
+func (s State) withStrain(strain Strain) State {
+	if strain != Unstrained {
+		return max(s, SlowDisk)
+	}
+	return s
 }

@@ -40,6 +40,11 @@ type Config struct {
 	// asked only while the process is overloaded. If it is nil the monitor goes by its own waits alone.
 	Backlog func() time.Duration
 
+	// Stolen is as host.Stolen, and SpareProcessors as host.IdleProcessors. Without the second, pauses are not counted.
+	Stolen, SpareProcessors func() float64
+
+	ServesClients bool // The node is a front-end.
+
 	// RestAfter is how long the node must have been idle for its watchers to probe it only once a second.
 	// A request that is late still has it probed at once. Zero is never.
 	RestAfter time.Duration
@@ -81,7 +86,11 @@ type Monitor struct {
 	traffic      int64         // The endpoint's, when this interval began.
 	overloads    uint16        // A bit for each interval, the latest lowest.
 	typical      time.Duration // See report.Typical.
+	starvation   starvation
 	standing     standing
+	edition      int64 // These three are as in the last advice.
+	machine      machineRecord
+	unready      bool
 	advisedAt    time.Duration
 	reportSentAt time.Duration
 	giveUpReport context.CancelFunc // It ends the wait for the latest report's answer.
@@ -136,6 +145,13 @@ func (m *Monitor) Own() State {
 		return Healthy
 	}
 	return m.standing.State
+}
+
+// TurnsClientsAway reports whether a load balancer should spare this node, because its machine is strained.
+func (m *Monitor) TurnsClientsAway() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.unready && m.config.ServesClients && m.Uptime()-m.advisedAt <= statusLife
 }
 
 func (m *Monitor) isCutOffLocked() bool {
@@ -196,6 +212,9 @@ func (m *Monitor) tell(event func(now time.Duration)) {
 	// Only the time that this process meant to wait counts against its peers, so that its own pauses do not make them seem silent.
 	m.prober.wait(max(0, min(now, m.dueAt)-m.countedAt), now)
 	m.countedAt, m.worstLateness = now, max(m.worstLateness, now-m.dueAt)
+	if m.timer != nil {
+		m.starvation.noteLateness(now-m.dueAt, now)
+	}
 	event(now)
 	if m.prober.hasNews {
 		m.prober.hasNews = false
@@ -211,6 +230,8 @@ func (m *Monitor) tell(event func(now time.Duration)) {
 	idle := max(0, min(m.prober.idleFor(now), end-now))
 	if m.overloads&1 != 0 { // The timer's lateness measures the backlog.
 		idle = min(idle, max(closeInterval, m.prober.usual))
+	} else if m.starvation.needsCloseTiming(now) {
+		idle = min(idle, closeInterval)
 	}
 	m.dueAt = now + idle
 	if m.timer != nil {
@@ -259,7 +280,9 @@ func (m *Monitor) isAllAtRestLocked(now time.Duration) bool {
 func (m *Monitor) endIntervalLocked(number int, now time.Duration) {
 	isRegular := number%intervalsPerReport == 0
 	isIdle := m.noteActivityLocked(now)
-	m.measureBacklogLocked(!m.resting.Load() && (isRegular || !isIdle || m.overloads != 0 || m.worstLateness >= closeInterval))
+	mayAsk := !m.resting.Load() && (isRegular || !isIdle || m.overloads != 0 || m.worstLateness >= closeInterval)
+	m.measureBacklogLocked(mayAsk)
+	m.starvation.endInterval(&m.config, mayAsk || m.starvation.share() >= calmBelow/intervalsPerReport, now)
 	m.cutOff.Store(m.isCutOffLocked())
 	for _, w := range m.prober.watches {
 		w.observeUnfinishedSync()
@@ -270,7 +293,8 @@ func (m *Monitor) endIntervalLocked(number int, now time.Duration) {
 	m.prober.usual, m.prober.backlog = m.Usual(Probe), *m.backlog.Load()
 	hasLateAppend := slices.ContainsFunc(m.peers, func(p *Peer) bool { return p.late[Append].Load() })
 	isUnadvised := now-m.advisedAt > reportLife || len(m.prober.watches) == 0
-	if isRegular || isUnadvised || hasLateAppend || len(m.slow) > 0 || m.overloads != 0 && number%2 == 0 || m.prober.isAmiss(now) {
+	isNewlyStarved := m.starvation.share() > starvedAbove && m.machine.Left == 0
+	if isRegular || isUnadvised || isNewlyStarved || hasLateAppend || len(m.slow) > 0 || m.overloads != 0 && number%2 == 0 || m.prober.isAmiss(now) {
 		m.reportDue.Notify()
 	}
 }

@@ -30,6 +30,11 @@ type report struct {
 	Overloaded bool          `cbor:"Overloaded"` // It has often had no processor to spare in the last few seconds, whatever its backlog.
 	Typical    time.Duration `cbor:"Typical"`    // Its probes' mean in the last interval, for the median peer.
 	Findings   []finding     `cbor:"Findings"`
+
+	Lost          float64       `cbor:"Lost,omitempty"`   // See starvation.
+	Machine       machineRecord `cbor:"Machine,omitzero"` // As it was last told.
+	ServesClients bool          `cbor:"ServesClients,omitempty"`
+	Edition       int64         `cbor:"Edition,omitempty"` // Of the standings that it has.
 }
 
 // finding is what a caller has seen of one peer.
@@ -69,7 +74,11 @@ type slowness struct {
 type advice struct {
 	Watch     []assignment `cbor:"Watch"`
 	Nodes     int          `cbor:"Nodes"`     // In the ring.
-	Standings []standing   `cbor:"Standings"` // Of the nodes that are not healthy.
+	Standings []standing   `cbor:"Standings"` // Of the nodes that are not healthy, unless the report had the same Edition.
+	Edition   int64        `cbor:"Edition,omitempty"`
+
+	Machine machineRecord `cbor:"Machine,omitzero"`  // The node's own.
+	Unready bool          `cbor:"Unready,omitempty"` // Its machine is strained, and enough other front-ends are ready.
 
 	// Spacing is how many times longer than usual to wait between close probes.
 	Spacing int `cbor:"Spacing,omitempty"`

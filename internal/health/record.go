@@ -82,6 +82,10 @@ func (r record) probationLeft(now time.Time) time.Duration {
 	if r.state != Recovering {
 		return 0
 	}
-	probation := retry.Backoff{First: firstProbation, Limit: maxProbation}.Pause(r.failures - 1)
-	return max(0, probation-now.Sub(r.since))
+	return max(0, probation(firstProbation, r.failures)-now.Sub(r.since))
+}
+
+// probation is how long a node or a machine must be well before it is trusted again.
+func probation(first time.Duration, failures int) time.Duration {
+	return retry.Backoff{First: first, Limit: maxProbation}.Pause(failures - 1)
 }

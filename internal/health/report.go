@@ -48,6 +48,7 @@ func (m *Monitor) takeReport() report {
 	r := report{
 		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: m.backlog.Load().peak,
 		Overloaded: bits.OnesCount16(m.overloads) >= slowIntervals-1, // Sooner than it could be found slow.
+		Lost:       m.starvation.share(), Machine: m.machine, ServesClients: m.config.ServesClients, Edition: m.edition,
 	}
 	reaches := map[*Peer]reach{}
 	for _, w := range m.prober.watches {
@@ -69,22 +70,29 @@ func (m *Monitor) takeReport() report {
 }
 
 func (m *Monitor) followLocked(a advice, now time.Duration) {
-	own, states := standing{}, make(map[*Peer]State, len(a.Standings))
-	for _, s := range a.Standings {
-		states[m.peerLocked(s.Addr)] = s.State
-		if s.Addr == m.config.Self.Addr {
-			own = s
-		}
+	if a.Edition == 0 || a.Edition != m.edition {
+		m.takeStandingsLocked(a.Standings)
 	}
-	m.standing, m.advisedAt, m.phase = own, now, max(0, a.Phase)
+	m.edition, m.machine, m.unready, m.advisedAt, m.phase = a.Edition, a.Machine, a.Unready, now, max(0, a.Phase)
 	m.prober.spacing = min(a.Spacing, int(interval/closeInterval))
 	m.nodes.Store(int64(a.Nodes))
-	for _, p := range m.peers {
-		p.status.Store(uint32(states[p]))
-	}
 	watched := make([]*Peer, len(a.Watch))
 	for i, given := range a.Watch {
 		watched[i] = m.peerLocked(given.Addr)
 	}
 	m.prober.appoint(watched, a.Watch, now)
+}
+
+func (m *Monitor) takeStandingsLocked(standings []standing) {
+	states := make(map[*Peer]State, len(standings))
+	m.standing = standing{}
+	for _, s := range standings {
+		states[m.peerLocked(s.Addr)] = s.State
+		if s.Addr == m.config.Self.Addr {
+			m.standing = s
+		}
+	}
+	for _, p := range m.peers {
+		p.status.Store(uint32(states[p]))
+	}
 }

@@ -54,10 +54,17 @@ func (c *cluster) isWithin(places int, from, of *node) bool {
 }
 
 // advise has a node probe those that follow it in the ring.
-func (c *cluster) advise(addr string, now time.Time) advice {
-	a := advice{Nodes: len(c.ring), Standings: c.standings, Spacing: c.spacing}
-	watcher := c.nodes[addr]
-	if watcher == nil || watcher.place < 0 {
+func (c *cluster) advise(r report, now time.Time) advice {
+	a := advice{Nodes: len(c.ring), Edition: c.edition, Spacing: c.spacing}
+	if r.Edition != c.edition {
+		a.Standings = c.standings
+	}
+	watcher := c.nodes[r.From.Addr]
+	if watcher == nil {
+		return a
+	}
+	a.Machine, a.Unready = watcher.machine.machineRecord, watcher.machine.unready
+	if watcher.place < 0 {
 		return a
 	}
 	a.Phase = phasePerPlace * time.Duration(min(watcher.place, len(c.ring)-watcher.place))

@@ -19,6 +19,17 @@ func (t Ticks) BusyShare() float64 { return t.share(t.Busy) }
 // StolenShare is the share of all the time that was stolen.
 func (t Ticks) StolenShare() float64 { return t.share(t.Stolen) }
 
+// Stolen returns a function that gives the share of the machine's time that has been stolen since
+// it was last called. The function is not safe for concurrent use.
+func Stolen() func() float64 {
+	last := ReadTicks()
+	return func() float64 {
+		earlier := last
+		last = ReadTicks()
+		return min(max(last.Since(earlier).StolenShare(), 0), 1) // A migration may set the counters back.
+	}
+}
+
 func (t Ticks) share(part int64) float64 {
 	return float64(part) / float64(max(1, t.Busy+t.Idle+t.Stolen))
 }

@@ -33,6 +33,7 @@ type Platform interface {
 	Overloaded() func() bool
 	SchedulingDelay() func() time.Duration
 	IdleProcessors() func() float64
+	Stolen() func() float64
 	OpenExitPort(ip string) int
 }
 
@@ -55,6 +56,7 @@ func (osPlatform) ClockIsSynchronised() bool                    { return host.Cl
 func (osPlatform) Overloaded() func() bool                      { return host.Overloaded() }
 func (osPlatform) SchedulingDelay() func() time.Duration        { return host.SchedulingDelay() }
 func (osPlatform) IdleProcessors() func() float64               { return host.IdleProcessors() }
+func (osPlatform) Stolen() func() float64                       { return host.Stolen() }
 func (osPlatform) OpenExitPort(ip string) int                   { return host.OpenExitPort(ip) }
 
 func (osPlatform) DialOutside(ctx context.Context, network, addr string) (net.Conn, error) {

@@ -33,6 +33,7 @@ func (p *process) addMonitor() error {
 	}
 	p.monitor = health.NewMonitor(health.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Overloaded: p.platform.Overloaded(), Backlog: p.platform.SchedulingDelay(),
+		Stolen: p.platform.Stolen(), SpareProcessors: p.platform.IdleProcessors(), ServesClients: p.config.Has(admin.Frontend),
 		RestAfter: health.DefaultRestAfter, ExitPort: exitPort, AwaitExit: host.AwaitExit,
 	})
 	p.sources.Clock = p.endpoint.Clock()

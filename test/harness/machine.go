@@ -173,4 +173,5 @@ func (*process) ClockIsSynchronised() bool             { return true }
 func (*process) Overloaded() func() bool               { return func() bool { return false } }
 func (*process) OpenExitPort(string) int               { return 0 }
 func (*process) SchedulingDelay() func() time.Duration { return func() time.Duration { return 0 } }
+func (*process) Stolen() func() float64                { return func() float64 { return 0 } }
 func (*process) IdleProcessors() func() float64        { return func() float64 { return 1 } }

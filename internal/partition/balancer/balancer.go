@@ -68,6 +68,7 @@ type Range struct {
 
 	Queue          Queue
 	SinceQueue     time.Duration // Since one last stood.
+	HasFled        bool          // It has lately been moved from a slow server, so it may be the cause of its queue.
 	BytesPerSecond float64       // As last reported.
 	RecentPeak     float64       // The most requests a second over the last few seconds.
 	Saturates      float64       // So many requests a second to these keys have saturated a server, or it is zero.

@@ -14,6 +14,9 @@ const (
 	// A queue is acted on at once if the load has risen. Otherwise it must last, since a brief stall makes one too.
 	lastingQueue = 1250 * time.Millisecond
 
+	// A hot range that no split has relieved in unrelievedAfter tries another server, since its own may be at fault.
+	unrelievedAfter = 4 * time.Second
+
 	// Clients that wait for their answers offer only what is served, so the first split of a range has at least
 	// firstParts. Each part is to draw no more than 1/headroom of what its owner could serve.
 	firstParts = 10
@@ -139,7 +142,7 @@ func (d *decision) relieveServer(server int, ranges []int, v *vacancies) {
 	movesNeighbours := true
 	if busiest := d.ranges[ranges[0]]; v.isDominant(busiest) {
 		movesNeighbours = calls(ranges[0])
-		if movesNeighbours && (busiest.Samples == nil || d.spread(ranges[0], v)) {
+		if movesNeighbours && (busiest.Samples == nil || !v.isHot(busiest) || d.spread(ranges[0], v)) {
 			return
 		}
 	}

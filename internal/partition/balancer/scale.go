@@ -73,7 +73,7 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 		ranges: snapshot.Ranges, servers: snapshot.Servers,
 		quiet: needed < 1, ebbing: latest+trivialRequests < ebbFraction*total.Requests, sparse: needed < float64(count),
 		share:   p.share(total, min(needed, float64(count)), snapshot.Ranges),
-		weights: make([]float64, len(snapshot.Ranges)), provenWork: provenWork(snapshot), machinePeaks: newMachineTotals(snapshot.Servers),
+		weights: make([]float64, len(snapshot.Ranges)), provenWork: provenIn(snapshot).work, machinePeaks: newMachineTotals(snapshot.Servers),
 		speeds: make([]float64, count), loads: make([]float64, count), peaks: make([]float64, count), crowds: make([]float64, count),
 	}
 	for i, server := range snapshot.Servers {
@@ -113,13 +113,16 @@ func (s *scale) weightBySaturation(r *Range, requestsPerSecond float64) float64 
 	return sharesToSaturate * requestsPerSecond / max(r.Saturates, leastBelieved*s.provenWork/workPerRequest)
 }
 
-// provenWork is the most work that any server does while it keeps up.
-func provenWork(snapshot Snapshot) (most float64) {
-	work := make([]float64, len(snapshot.Servers))
+// proven is the most that any server does while it keeps up.
+type proven struct{ work, load float64 }
+
+func provenIn(snapshot Snapshot) (most proven) {
+	sums := make([]proven, len(snapshot.Servers))
 	for _, r := range snapshot.Ranges {
 		if r.Server != NoServer && !snapshot.Servers[r.Server].Queueing && !snapshot.Servers[r.Server].Overloaded {
-			work[r.Server] += r.work()
-			most = max(most, work[r.Server])
+			sum := &sums[r.Server]
+			sum.work, sum.load = sum.work+r.work(), sum.load+r.Demand.Load
+			most = proven{max(most.work, sum.work), max(most.load, sum.load)}
 		}
 	}
 	return most

@@ -28,12 +28,13 @@ type vacancies struct {
 	free     []int     // Those that may be given a range.
 
 	machineExposure machineTotals
+	proven          proven
 }
 
 func newVacancies(snapshot Snapshot) *vacancies {
 	count := len(snapshot.Servers)
 	v := &vacancies{servers: snapshot.Servers, work: make([]float64, count), exposure: make([]float64, count), used: make([]bool, count)}
-	v.machineExposure = newMachineTotals(snapshot.Servers)
+	v.machineExposure, v.proven = newMachineTotals(snapshot.Servers), provenIn(snapshot)
 	owns := make([]bool, count)
 	unsettled := make([]bool, count) // It has yet to show what a new range takes.
 	mostWork := 1.0
@@ -126,13 +127,20 @@ func (v *vacancies) takeAmong(servers []int, n int) (taken []int) {
 
 func (v *vacancies) isDominant(r Range) bool { return 2*r.work() > v.work[r.Server] }
 
-// Vacancies maps each of the given ranges to a server that has room for it. It leaves out those
-// for which there is none, and those that do less than half of their servers' work.
+// isHot reports whether a range's own load explains its queue. If other servers carry over twice what it is offered, its server is at fault.
+func (v *vacancies) isHot(r Range) bool {
+	twice := 2 * max(1, r.Queue.excess())
+	return r.HasFled || max(twice*r.work(), 2*r.Queue.Offered) >= v.proven.work || twice*r.Demand.Load >= v.proven.load
+}
+
+// Vacancies maps each of the given ranges, which have queues, to a server that has room for it. It leaves out those
+// for which there is none, those that do less than half of their servers' work, and those that a split may yet relieve.
 func Vacancies(snapshot Snapshot, ranges []int) map[int]int {
 	v, servers := newVacancies(snapshot), map[int]int{}
 	for _, i := range ranges {
 		r := snapshot.Ranges[i]
-		if r.Server == NoServer || !v.isDominant(r) {
+		lasted := min(r.Queue.Standing, r.Age)
+		if r.Server == NoServer || !v.isDominant(r) || lasted < lastingQueue || lasted < unrelievedAfter && (v.isHot(r) || r.Age < drainTime) {
 			continue
 		}
 		if roomy := v.take(r.Server, 1); len(roomy) > 0 {

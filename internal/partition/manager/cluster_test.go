@@ -67,6 +67,7 @@ type cluster struct {
 	demand       func(keys.Interval) (requestsPerSecond float64, samples [][]byte)
 	capacity     func(server string) (requestsPerSecond float64) // If set, the rest of the demand queues.
 	exhausted    string                                          // The server that has no processor time to spare.
+	stolenFrom   string                                          // The machine that loses half of its time.
 	rowBytes     func(keys.Interval) int64
 	replay       func(openFor time.Duration) (bytes int64) // How far an open has got.
 	logBytes     int64
@@ -346,7 +347,16 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 	go s.sendHeartbeats(ctx, leader)
 	backlog := func() time.Duration { return time.Duration(s.backlog.Load()) }
 	overloaded := func() bool { return backlog() > 0 }
-	go health.NewMonitor(health.Config{Self: s.self, Endpoint: endpoint, Leader: leader, Overloaded: overloaded, Backlog: backlog}).Run(ctx)
+	go health.NewMonitor(health.Config{Self: s.self, Endpoint: endpoint, Leader: leader, Overloaded: overloaded, Backlog: backlog, Stolen: s.stolen}).Run(ctx)
+}
+
+func (s *server) stolen() (share float64) {
+	s.with(func() {
+		if s.stolenFrom == health.MachineOf(s.self.Addr) {
+			share = 0.5
+		}
+	})
+	return share
 }
 
 func (c *cluster) restartServer(id string) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/retry"
 )
@@ -117,9 +118,9 @@ func (p *failoverPolicy) observe(writable bool, now time.Time) clusterConditions
 	}
 	return clusterConditions{
 		now: now, writable: writable, lastOutage: p.lastOutage,
-		hasFitServer: slices.ContainsFunc(p.servers.all, p.servers.isFit),
-		widespread:   isWidespread(owners, now, p.lastOutage),
-		manyQueue:    queueing > max(1, len(owners)/3), full: p.servers.detector.Full(),
+		hasFitServer: slices.ContainsFunc(p.servers.all, p.servers.isFit), hasTrustedServer: slices.ContainsFunc(p.servers.all, p.servers.isTrusted),
+		widespread: isWidespread(owners, now, p.lastOutage),
+		manyQueue:  queueing > max(1, len(owners)/3), full: p.servers.detector.Full(),
 		severalMachines: slices.ContainsFunc(p.servers.all, func(s *server) bool { return s.machine() != p.servers.all[0].machine() }),
 	}
 }
@@ -148,7 +149,7 @@ func (p *failoverPolicy) holderOf(r *entry, now time.Time) *server {
 		return nil
 	}
 	holders := p.servers.where(func(s *server) bool {
-		if s == r.owner || !p.servers.isFit(s) || s.overdue || !slices.Contains(r.report.LogHolders, s.member.ID) {
+		if s == r.owner || !p.servers.isFit(s) || s.overdue || s.strain == health.Starved || !slices.Contains(r.report.LogHolders, s.member.ID) {
 			return false
 		}
 		return r.isSlowToOpen(now) || p.servers.isTrusted(s) && p.countHeavyReplays(s, now) < maxHeavyReplays

@@ -471,7 +471,10 @@ func TestASlowServerLosesItsRangesAndGetsNoneBack(t *testing.T) {
 			}
 		}
 		c.slow()
-		c.eventually(time.Minute, "it has a range again", owns)
+		if time.Sleep(machineProbation - time.Second); owns() {
+			c.t.Fatalf("it was forgiven too soon: %+v", c.status().Events)
+		}
+		c.eventually(10*time.Second, "it has a range again", owns)
 	})
 }
 

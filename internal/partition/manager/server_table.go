@@ -59,9 +59,9 @@ func (t *serverTable) named(id string) (*server, error) {
 func (t *serverTable) review(s *server) {
 	status, wasDown, wasFailSlow := t.detector.StatusOn(s.member), s.isDown(), s.health == health.FailSlow
 	s.presence, s.health = t.liveness.State(s.member.ID), status.State
-	s.overdue, s.partiallyPartitioned = status.Overdue, status.PartiallyPartitioned
+	s.overdue, s.partiallyPartitioned, s.strain = status.Overdue, status.PartiallyPartitioned, status.Strain
 	event := partition.Event{Server: s.member.ID, Reason: status.Seen}
-	switch s.health {
+	switch status.StateForData() {
 	case health.Unreachable:
 		s.presence = liveness.Down
 	case health.Healthy:
@@ -108,7 +108,9 @@ func (t *serverTable) isFit(s *server) bool {
 }
 
 // isTrusted reports whether it may be given more.
-func (t *serverTable) isTrusted(s *server) bool { return t.isFit(s) && s.health == health.Healthy }
+func (t *serverTable) isTrusted(s *server) bool {
+	return t.isFit(s) && s.health == health.Healthy && s.strain == health.Unstrained
+}
 
 func (t *serverTable) isDrained(s *server) bool {
 	_, drained := t.drains[s.member.ID]

@@ -22,8 +22,8 @@ const (
 	// splitTimeout is how long a saturated server may be fail-slow while its load is being spread.
 	splitTimeout = 5500 * time.Millisecond
 
-	// A range that no split has relieved in unrelievedAfter tries another server, since its own may be at fault.
-	unrelievedAfter = 4 * time.Second
+	// A range with fewer requests a second than this may stay on a strained machine.
+	busyRequests = 5
 
 	// A range that has been moved for slowness may be the cause of it, so it rests before the next such move.
 	firstRest, maxRest = 30 * time.Second, 16 * time.Minute
@@ -58,6 +58,15 @@ func (h slowMoves) plus(from *server, now time.Time) slowMoves {
 		h.count = 0
 	}
 	return slowMoves{count: h.count + 1, at: now, from: from}
+}
+
+// leavesStrain reports whether the range is to leave a strained machine. Unless the host is the proven cause, the range may be,
+// so it then rests as after any slow owner, and has time for a split. A node that is fail-slow itself goes by isSlow.
+func (r *entry) leavesStrain(now time.Time) bool {
+	if r.owner.strain == health.Unstrained || max(r.report.RequestsPerSecond, r.meter.Demand().Requests) < busyRequests {
+		return false
+	}
+	return r.owner.strain == health.Starved || r.owner.health != health.FailSlow && r.hasRested(now) && !r.owner.saturation.hasRisen(now)
 }
 
 // isSlow reports whether a server is to give up its ranges, though it runs.
@@ -118,21 +127,34 @@ func (p *failoverPolicy) chooseMoves(c clusterConditions) (slow, unrelieved []in
 			continue
 		}
 		rested := r.hasRested(c.now)
-		switch leaves := rested && r.owner.isSlow(c) || r.hasCollapsed(c); {
+		switch leaves := rested && r.owner.isSlow(c) || r.hasCollapsed(c) || c.hasTrustedServer && r.leavesStrain(c.now); {
 		case leaves && r.busy():
 			if !r.isHurried && !r.mayFinishSplit(c) {
 				r.interrupt(errors.New(reasonSlow))
 			}
 		case leaves:
 			slow = append(slow, i)
-		case rested && r.settled() && min(r.queue.Standing, c.now.Sub(r.since)) >= unrelievedAfter:
+		case rested && r.settled() && r.queue.Standing >= fallShowsFrom:
 			unrelieved = append(unrelieved, i)
 		}
 	}
 	return slow, unrelieved
 }
 
-const reasonSlow = "its owner is limping"
+const reasonSlow, reasonStrained = "its owner is limping", "its owner's machine is strained"
+
+// soundCandidates leaves out the slow servers, and their neighbours on a machine unless no others are left.
+func (t *serverTable) soundCandidates(c clusterConditions) []*server {
+	ailing := map[string]bool{}
+	for _, s := range t.all {
+		ailing[s.machine()] = ailing[s.machine()] || s.isSlow(c) || s.strain != health.Unstrained
+	}
+	candidates := slices.DeleteFunc(t.candidates(), func(s *server) bool { return s.isSlow(c) || s.strain != health.Unstrained })
+	if apart := slices.DeleteFunc(slices.Clone(candidates), func(s *server) bool { return ailing[s.machine()] }); len(apart) > 0 {
+		return apart
+	}
+	return candidates
+}
 
 // moveFromSlowOwners starts the moves that the failover policy asks for, whether or not the balancer is on.
 func (m *Manager) moveFromSlowOwners(c clusterConditions) {
@@ -140,15 +162,16 @@ func (m *Manager) moveFromSlowOwners(c clusterConditions) {
 	if len(slow)+len(unrelieved) == 0 {
 		return
 	}
-	candidates := slices.DeleteFunc(m.servers.candidates(), func(s *server) bool { return s.isSlow(c) })
-	if len(slow) > 0 && len(candidates) > 0 {
+	if candidates := m.servers.soundCandidates(c); len(slow) > 0 && len(candidates) > 0 {
 		for i, chosen := range balancer.Rehome(m.placement.snapshot(candidates, c.now), slow) {
-			r := m.ranges.all[slow[i]]
-			m.Health.Blame(r.owner.member.Addr, "requests queued at it, and it served far fewer than it had")
+			r, reason := m.ranges.all[slow[i]], reasonStrained
+			if r.owner.strain == health.Unstrained || r.owner.health == health.FailSlow {
+				reason, m.failover.lastFailover = reasonSlow, c.now
+				m.Health.Blame(r.owner.member.Addr, "requests queued at it, and it served far fewer than it had")
+			}
 			r.owner.relieved++
-			m.hurry(r, cmp.Or(m.failover.holderOf(r, c.now), candidates[chosen]), reasonSlow, c.now)
+			m.hurry(r, cmp.Or(m.failover.holderOf(r, c.now), candidates[chosen]), reason, c.now)
 		}
-		m.failover.lastFailover = c.now
 	}
 	if len(unrelieved) > 0 {
 		servers, snapshot := m.placement.view(m.ranges.countByOwner(), c.now)
@@ -160,10 +183,13 @@ func (m *Manager) moveFromSlowOwners(c clusterConditions) {
 
 // hurry moves a range with no flush, and by a deadline.
 func (m *Manager) hurry(r *entry, to *server, reason string, now time.Time) {
-	rested := r.hasRested(now)
-	r.slowMoves, r.isHurried = r.slowMoves.plus(r.owner, now), true
-	if !rested { // It cannot go round, since it must be served well again before it cuts another rest short.
-		r.slowMoves.early, r.best = true, throughput{}
+	r.isHurried = true
+	if r.owner.strain != health.Starved { // The range may be the cause.
+		rested := r.hasRested(now)
+		r.slowMoves = r.slowMoves.plus(r.owner, now)
+		if !rested { // It cannot go round, since it must be served well again before it cuts another rest short.
+			r.slowMoves.early, r.best = true, throughput{}
+		}
 	}
 	m.streams.Avoid(r.owner.member.ID)
 	m.askToStandBy(r, to, now)

@@ -55,7 +55,7 @@ func (nt *nodeTracker) review(n *node) {
 	}
 	wasState, wasCondition := n.state, n.condition
 	status := nt.detector.StatusOn(n.Node)
-	n.state, n.health = presence(nt.liveness.State(n), status), status.State
+	n.state, n.health = presence(nt.liveness.State(n), status), status.StateForData()
 	n.unheard = nt.liveness.State(n) == liveness.Down
 	if !n.present() && wasCondition > away {
 		n.absentSince = nt.now
