@@ -63,6 +63,9 @@ type Cluster struct {
 	Domain                 string `json:"domain,omitempty"`
 	DomainConnectionString string `json:"domain_connection_string,omitempty"`
 
+	// Encrypted means that the cluster was laid out with a master key. The coordinators alone know whether it has been given one since.
+	Encrypted bool `json:"encrypted,omitempty"`
+
 	ID           string                 `json:"cluster_id"`
 	Move         string                 `json:"move,omitempty"` // Drawn when a local cluster is given other ports.
 	Coordinators coordinator.Membership `json:"coordinators"`

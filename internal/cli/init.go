@@ -42,6 +42,9 @@ strake coordinator found --dir DIR. They serve nothing until then.`,
 				fmt.Fprintf(w, "\nCopy each node's folder from %s to its host, and there run: strake node --config <node>/%s\n", options.Dir, local.ConfigFile)
 				fmt.Fprintln(w, "They serve nothing until you then run, once: strake coordinator found --dir", options.Dir)
 				fmt.Fprintf(w, "The connection string and the admin token are in %s. Keep that directory secret.\n", admin.ClusterFile)
+				if cluster.Encrypted && options.MasterKey == "" {
+					tellToKeepMasterKey(w, options.Dir)
+				}
 				printClientSetUp(w, cluster, "the front-ends or their load balancer")
 			})
 		},
@@ -50,7 +53,9 @@ strake coordinator found --dir DIR. They serve nothing until then.`,
 	flags.StringVar(&options.Dir, "out", "", "the directory to write")
 	flags.StringVar(&options.HostsFile, "hosts", "", "the file that lists the nodes")
 	flags.Var(&options.FrontendsPerRack, "frontends-per-rack", "how many nodes of each rack serve clients (default all, up to about 100 in the cluster)")
-	flags.BoolVar(&options.NoTLS, "no-tls", false, "use no encryption, and let anyone who can reach the internal ports steer the cluster")
+	flags.BoolVar(&options.NoTLS, "no-tls", false, "send everything in the clear, and let anyone who can reach the internal ports steer the cluster")
+	flags.BoolVar(&options.NoEncryption, "no-encryption", false, "store data in the clear, and make no master key")
+	flags.StringVar((*string)(&options.MasterKey), "master-key", "", "the `SOURCE` from which coordinators get the master key: file:PATH or command:PROGRAM (default a new key in DIR/master.key)")
 	flags.StringVar(&options.Domain, "domain", "", "have the certificates cover ACCOUNT.blob.`NAME`, and likewise queue, table and dfs")
 	accessLogFlag(cmd, &options.AccessLog)
 	flags.StringSliceVar(&options.TrustedProxies, "trusted-proxies", nil, "the `ADDRESSES` or networks of HTTP proxies whose X-Forwarded-For header names the client")

@@ -46,6 +46,7 @@ Each node's log is DIR/<node>/log.`,
 	flags.BoolVar(&options.EmulatorKey, "emulator-key", false, "accept the emulator's well-known key from anyone who can reach --listen")
 	accessLogFlag(cmd, &options.AccessLog)
 	sites := flags.Int("sites", 1, "with 2, run another cluster in DIR-second, 1,000 ports higher, as the account's second site")
+	flags.BoolVar(&options.NoEncryption, "no-encryption", false, "have a new cluster store its data in the clear")
 	flags.BoolVar(&options.NoRestart, "no-restart", false, "leave a node dead if it dies")
 	flags.BoolVar(&options.AllowFaults, "allow-faults", false, "let strake chaos harm this cluster and destroy its disks; implies --no-restart")
 	flags.Var(&options.Memory, "memory", "each storage node's memory budget (default a share of the machine's)")

@@ -81,6 +81,9 @@ type Follower interface {
 type Standby struct {
 	Followers []Follower
 
+	// Check, if it is set, is called between batches. It fails while Lead would, for a reason that is no fault of the state's.
+	Check func() error
+
 	// Lead starts the managers on what the Followers hold, which is all that was stored when
 	// the term began. It is called at most once. If it fails, so does the term.
 	Lead func(Term) error

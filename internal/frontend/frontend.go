@@ -35,12 +35,13 @@ import (
 
 // Config is what a front-end needs.
 type Config struct {
-	Executor partition.Executor
-	Format   *format.Gate    // Nil for the newest.
-	Clock    *clock.Deadline // The process's. Nil for one that never jumps.
-	Streams  blob.Streams
-	Accounts []account.Account // Those from the node's configuration.
-	TLS      *tls.Config       // Nil for plain HTTP.
+	Executor  partition.Executor
+	Format    *format.Gate    // Nil for the newest.
+	Clock     *clock.Deadline // The process's. Nil for one that never jumps.
+	Streams   blob.Streams
+	Encrypted func() bool       // As in blob.Config.
+	Accounts  []account.Account // Those from the node's configuration.
+	TLS       *tls.Config       // Nil for plain HTTP.
 
 	CheckAccounts func(context.Context, account.Snapshot) error   // As in auth.Config.
 	AskDecision   func(context.Context) (account.Decision, error) // Likewise.
@@ -97,7 +98,7 @@ func New(config Config) *Frontend {
 	f.server.Meter, f.server.Spans = traffic.NewMeter(f.auth.HasSeen), config.Spans
 	f.indexer, f.packer = objectblob.NewIndexer(executor, config.Log), objectblob.NewPacker(config.Log)
 	f.lake = datalake.New(blob.New(blob.Config{
-		Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: config.Streams, Format: config.Format, Indexer: f.indexer, Packer: f.packer,
+		Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: config.Streams, Encrypted: config.Encrypted, Format: config.Format, Indexer: f.indexer, Packer: f.packer,
 		MemoryBytes: config.MemoryBytes, Hosts: blob.NewHosts(config.BlobHosts, config.AskBlobHosts), Outside: config.Outside,
 	}), executor)
 	return f

@@ -58,7 +58,7 @@ func addNode(cluster *admin.Cluster, joined []string, site Site, roles []admin.R
 		return admin.Node{}, err
 	}
 	hasOwnCertificate := config.TLS != nil && config.TLS.HTTPSCertFile != ""
-	config.ID, config.Roles = unusedID(cluster, joined, site.Rack), roles
+	config.ID, config.Roles, config.MasterKey = unusedID(cluster, joined, site.Rack), roles, ""
 	if !config.Has(admin.Frontend) {
 		config.Accounts = nil
 	}
@@ -238,7 +238,7 @@ func record(cluster *admin.Cluster, config *node.Config, membership coordinator.
 	} else {
 		cluster.Nodes = append(cluster.Nodes, described)
 	}
-	return described, writeConfig(p.dir, config)
+	return described, writeConfig(cluster, config)
 }
 
 // Forget drops from the cluster's description the nodes that the membership has removed.

@@ -26,7 +26,7 @@ func editConfig(t *testing.T, dir, id string, edit func(*node.Config)) {
 	config, err := node.ReadConfig(filepath.Join(dir, id, ConfigFile))
 	if err == nil {
 		edit(config)
-		err = writeConfig(dir, config)
+		err = writeConfig(&admin.Cluster{Dir: dir}, config)
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -17,6 +17,7 @@ import (
 	"strake/internal/frontend/rest"
 	"strake/internal/node"
 	"strake/internal/object/account"
+	"strake/internal/secret"
 )
 
 const accountKeyBytes = 64
@@ -35,6 +36,9 @@ type InitOptions struct {
 	FrontendsPerRack FrontendsPerRack
 	TrustedProxies   []string // As in node.Config.
 
+	NoEncryption bool
+	MasterKey    secret.Source // Where the coordinators get it. If empty, one is made.
+
 	// The operator's own certificate for clients, if any.
 	HTTPSCertFile, HTTPSKeyFile string
 }
@@ -48,6 +52,9 @@ func (o InitOptions) check() error {
 	}
 	if _, err := rest.ParseTrustedProxies(o.TrustedProxies); err != nil {
 		return err
+	}
+	if o.MasterKey != "" && (o.MasterKey.IsInline() || o.NoEncryption) {
+		return errors.New("--master-key must start with file: or command:, and does not go with --no-encryption")
 	}
 	if o.HTTPSCertFile == "" && o.HTTPSKeyFile == "" {
 		return nil
@@ -74,6 +81,12 @@ func Init(options InitOptions) (*admin.Cluster, error) {
 	if err := os.MkdirAll(p.dir, 0o700); err != nil {
 		return nil, err
 	}
+	p.encrypted = !options.NoEncryption
+	if p.encrypted && options.MasterKey == "" {
+		if err := makeMasterKey(p.dir); err != nil {
+			return nil, err
+		}
+	}
 	if !options.NoTLS {
 		authority, err := p.newAuthority()
 		if err == nil {
@@ -87,7 +100,7 @@ func Init(options InitOptions) (*admin.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cluster, cmp.Or(p.writeTemplate(options), save(cluster))
+	return cluster, cmp.Or(p.writeTemplate(cluster, options), save(cluster))
 }
 
 func planFromHosts(options InitOptions) (*plan, error) {
@@ -121,6 +134,8 @@ func planFromHosts(options InitOptions) (*plan, error) {
 		config.AdminToken = token
 		if !config.Has(admin.Coordinator) {
 			config.Memory = options.Memory
+		} else {
+			config.MasterKey = options.MasterKey
 		}
 	}
 	p.shareMemory()
@@ -145,15 +160,15 @@ func (p *plan) shareMemory() {
 }
 
 // writeTemplate keeps what new nodes are made from, so that the others' folders can be moved away.
-func (p *plan) writeTemplate(options InitOptions) error {
+func (p *plan) writeTemplate(cluster *admin.Cluster, options InitOptions) error {
 	template := *p.nodes[slices.IndexFunc(p.nodes, func(c *node.Config) bool { return c.Has(admin.Frontend) })]
-	template.ID, template.Memory = templateFolder, options.Memory
+	template.ID, template.Memory, template.MasterKey = templateFolder, options.Memory, options.MasterKey
 	if options.HTTPSCertFile != "" {
 		if err := useOwnCertificate(p.dir, &template, options); err != nil {
 			return err
 		}
 	}
-	return writeConfig(p.dir, &template)
+	return writeConfig(cluster, &template)
 }
 
 // machineOf is the same for hosts that are known to be one machine.

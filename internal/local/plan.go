@@ -9,6 +9,7 @@
 package local
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/hex"
@@ -22,6 +23,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/format"
 	"strake/internal/node"
+	"strake/internal/secret"
 )
 
 // Files in a node's folder.
@@ -47,6 +49,7 @@ type plan struct {
 	domain    string
 	accessLog *accesslog.Config
 	proxies   []string
+	encrypted bool
 	account   node.Account
 	nodes     []*node.Config
 }
@@ -112,7 +115,7 @@ func (p *plan) membership(version uint64) coordinator.Membership {
 
 // write stores each node's configuration, and returns the cluster's description.
 func (p *plan) write(membership coordinator.Membership) (*admin.Cluster, error) {
-	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Move: p.move, Domain: p.domain, Coordinators: membership, Dir: p.dir}
+	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Move: p.move, Domain: p.domain, Encrypted: p.encrypted, Coordinators: membership, Dir: p.dir}
 	if len(p.account.Keys) > 1 {
 		cluster.SecondKey = p.account.Keys[1]
 	}
@@ -127,7 +130,7 @@ func (p *plan) write(membership coordinator.Membership) (*admin.Cluster, error) 
 		if config.Has(admin.Frontend) {
 			config.BlobHosts = blobHosts
 		}
-		if err := writeConfig(p.dir, config); err != nil {
+		if err := writeConfig(cluster, config); err != nil {
 			return nil, err
 		}
 		cluster.Nodes = append(cluster.Nodes, describe(p.dir, p.binary, config))
@@ -141,10 +144,19 @@ func (p *plan) write(membership coordinator.Membership) (*admin.Cluster, error) 
 	return cluster, nil
 }
 
-func writeConfig(dir string, config *node.Config) error {
-	folder := filepath.Join(dir, config.ID)
+// writeConfig also gives a coordinator the master key.
+func writeConfig(cluster *admin.Cluster, config *node.Config) error {
+	folder := filepath.Join(cluster.Dir, config.ID)
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return err
+	}
+	if config.Has(admin.Coordinator) {
+		if cluster.Encrypted {
+			config.MasterKey = cmp.Or(config.MasterKey, secret.File(node.MasterKeyFile))
+		}
+		if err := handOutMasterKey(cluster.Dir, config.ID); err != nil {
+			return err
+		}
 	}
 	return node.WriteFile(filepath.Join(folder, ConfigFile), config.Encode())
 }

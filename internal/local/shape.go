@@ -46,12 +46,13 @@ type Shape struct{ Racks, NodesPerRack, Port, Disks int }
 type Options struct {
 	Shape
 	Access
-	Dir       string
-	CPUs      int        // For each storage node; 0 for a share of the machine.
-	Memory    node.Bytes // Likewise.
-	LogLevel  slog.Level
-	NoRestart bool
-	AccessLog *accesslog.Config // Nil for none.
+	Dir          string
+	CPUs         int        // For each storage node; 0 for a share of the machine.
+	Memory       node.Bytes // Likewise.
+	LogLevel     slog.Level
+	NoRestart    bool
+	NoEncryption bool              // It counts only for a new cluster.
+	AccessLog    *accesslog.Config // Nil for none.
 
 	// AllowFaults gives each node a fault file, and leaves restarts to whoever writes those.
 	AllowFaults bool
@@ -130,7 +131,7 @@ func layOut(options Options) (*admin.Cluster, error) {
 	}
 	earlier, err := admin.Load(p.dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		earlier = &admin.Cluster{ID: p.cluster}
+		earlier = &admin.Cluster{ID: p.cluster, Encrypted: !options.NoEncryption}
 	} else if err != nil {
 		return nil, err
 	} else if earlier.Account != account.Development().Name {
@@ -160,6 +161,12 @@ func layOut(options Options) (*admin.Cluster, error) {
 	p.move = earlier.Move
 	if len(earlier.Coordinators.Members) > 0 && !slices.Equal(membership.Members, earlier.Coordinators.Members) {
 		p.move = hex.EncodeToString(randomBytes(8))
+	}
+	p.encrypted = earlier.Encrypted
+	if p.encrypted && len(earlier.Coordinators.Members) == 0 {
+		if err := makeMasterKey(p.dir); err != nil {
+			return nil, err
+		}
 	}
 	cluster, err := p.write(membership)
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/disk"
 	"strake/internal/object/account"
+	"strake/internal/secret"
 )
 
 // ConfigFormat is the version of node.toml that this program reads and writes.
@@ -76,6 +77,10 @@ type Config struct {
 	// For tests only: the node's network, disks and clock misbehave as that file says.
 	FaultFile string `toml:"fault_file,omitempty" comment:"For tests only: the node's network, disk and clock misbehave as this file says."`
 
+	// Where a coordinator gets [the master key](../operations/encryption.md), as `'file:PATH'` or `'command:PROGRAM ARGUMENT...'`. A new cluster
+	// is encrypted only if this is set. The default is the file `master.key`, if the cluster needs a key.
+	MasterKey secret.Source `toml:"master_key,omitempty" comment:"Either file:PATH or command:PROGRAM. Keep the key off the disk of data_dir."`
+
 	// The credential for the admin port. The default is none, which needs a loopback `network.listen`.
 	AdminToken string `toml:"admin_token,omitempty" comment:"The credential for the admin port."`
 	// Other `host:port` names of this cluster's Blob service, which the source of a copy may use, such as a balancer's. The nodes' own names
@@ -85,7 +90,7 @@ type Config struct {
 	TrustedProxies []string `toml:"trusted_proxies,omitempty" comment:"The addresses or networks of HTTP proxies that append their client's address to X-Forwarded-For."`
 	// Where the node listens. A port is needed only for a role that the node has.
 	Network Network `toml:"network"`
-	// Without this table nothing is encrypted, and anyone who can reach the rpc port can steer the cluster.
+	// Without this table everything is sent in the clear, and anyone who can reach the rpc port can steer the cluster.
 	TLS *TLS `toml:"tls,omitempty"`
 	// Without this table there is no access log. With neither limit the log has every request, and with both it has those that meet either.
 	AccessLog *accesslog.Config `toml:"access_log,omitempty"`

@@ -25,11 +25,15 @@ func (p *process) addCoordinator() error {
 	if !p.config.Has(admin.Coordinator) {
 		return nil
 	}
+	masterKeys, err := p.config.openMasterKeys()
+	if err != nil {
+		return err
+	}
 	coordinator.ServeCallers(p.endpoint)
 	detector := health.NewDetector(p.endpoint, p.log.With("role", "health"))
 	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Format: p.format, Health: detector, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
 	streams := streammanager.NewService(streammanager.Config{
-		Endpoint: p.endpoint, Health: detector, Log: p.log.With("role", "stream-manager"),
+		Endpoint: p.endpoint, Health: detector, MasterKeys: masterKeys, Log: p.log.With("role", "stream-manager"),
 		ShutOut:    func(id string) bool { return p.membership.Current().Removes(id) },
 		Replaced:   func(id string) bool { return len(p.membership.Current().Predecessors(id)) > 0 },
 		BeforeLoss: ranges.RaiseLeastVersion,
@@ -55,7 +59,7 @@ func (p *process) addCoordinator() error {
 		bookmarks := account.NewBookmarks()
 		var pulse func()
 		followers := []coordinator.Follower{migration, rangeStandby, register, &decision, bookmarks, nodeRecords, notebook}
-		return coordinator.Standby{Pulse: func() { pulse() }, Settle: ranges.Settle, Followers: followers, Lead: func(term coordinator.Term) error {
+		return coordinator.Standby{Pulse: func() { pulse() }, Check: streamStandby.CheckKeys, Settle: ranges.Settle, Followers: followers, Lead: func(term coordinator.Term) error {
 			detector.Start(term)
 			migration.Lead(term)
 			streamManager, err := streamStandby.Lead(term)

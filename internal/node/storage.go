@@ -54,7 +54,7 @@ func (p *process) addServing() error {
 		DecodeBytes: p.config.memoryBudget() / decodeDivisor, Log: p.log.With("role", "stream-client"),
 	})
 	p.sources.Streams = streams.Stats
-	p.parts = append(p.parts, part{name: "stream client", run: infallible(streams.Run)})
+	p.parts = append(p.parts, part{"stream client", infallible(streams.Run), waitingUntil(streams.Informed, "the stream manager has not answered it")})
 	routes := router.New(router.Config{
 		Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, NoForwarding: p.outside.noForwarding, Log: p.log.With("role", admin.Frontend),
 		WallClock: p.outside.wallClock,
@@ -121,7 +121,7 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 	log := p.log.With("role", admin.Frontend)
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
-		Executor: routes, Format: p.format, Clock: p.endpoint.Clock(), Streams: streams, Admission: p.admission,
+		Executor: routes, Format: p.format, Clock: p.endpoint.Clock(), Streams: streams, Encrypted: streams.Encrypted, Admission: p.admission,
 		TLS: p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
 	config.AskBlobHosts = dashboard.AskBlobHosts(p.leader)

@@ -153,7 +153,16 @@ var (
 
 	// Rewrite is Collect, after it has moved all of the range's blobs to new extents.
 	Rewrite = rpc.Procedure[Assignment, rpc.None]{ID: 0x0450, Name: "range.rewrite"}
+
+	// Rekey is like it, for the log, the tables and the blobs that lack a data key.
+	Rekey = rpc.Procedure[RekeyRequest, rpc.None]{ID: 0x0470, Name: "range.rekey"}
 )
+
+// RekeyRequest is the argument of Rekey.
+type RekeyRequest struct {
+	Assignment Assignment       `cbor:"Assignment"`
+	Key        stream.KeyNumber `cbor:"Key"` // The newest.
+}
 
 // StandbyLife outlasts the longest silence that an owner is allowed.
 const StandbyLife = 4 * time.Second

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
@@ -24,8 +25,9 @@ const (
 	// Where the header's fields lie. The checksum covers all that follows it.
 	lengthAt, flagsAt, formatAt = 4, 6, 7
 
-	blockFormat   = 2
-	flagLastBlock = 1
+	blockFormat     = 2
+	encryptedFormat = 3 // Likewise, but the payload is encrypted with its extent's Key.
+	flagLastBlock   = 1
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -38,8 +40,7 @@ func UpdateDigest(digest uint32, stored []byte) uint32 {
 // ErrBadBlock reports bytes that are not a whole block with a good checksum.
 var ErrBadBlock = rpc.Errorf(rpc.Corrupt, "a block is cut short, garbled or out of place")
 
-// Position is where a block belongs. The zero Position is in no extent, and serves for blocks
-// that are made before their place is known.
+// Position is where a block belongs.
 type Position struct {
 	Extent ExtentID
 	Offset int64
@@ -48,8 +49,12 @@ type Position struct {
 // Plus is the position that many stored bytes further on.
 func (p Position) Plus(bytes int) Position { return Position{p.Extent, p.Offset + int64(bytes)} }
 
-// mask is combined with a block's CRC by exclusive or, so that a block can be given another position
-// without reading its payload. Multiplying by 2^64 over the golden ratio scatters the extents, and
+// checksum is that of a block which belongs here.
+func (p Position) checksum(block []byte) uint32 {
+	return crc32.Checksum(block[lengthAt:], castagnoli) ^ p.mask()
+}
+
+// mask stands for the position in a checksum. Multiplying by 2^64 over the golden ratio scatters the extents, and
 // no two offsets in the first 4 GiB of one extent have the same mask.
 func (p Position) mask() uint32 {
 	return uint32(uint64(p.Extent)*0x9e3779b97f4a7c15>>32) + uint32(p.Offset)
@@ -61,8 +66,15 @@ func StoredBytes(payloadBytes int64) int64 {
 	return payloadBytes + blocks*BlockHeaderBytes
 }
 
-// AppendBlocks appends payload to dst as blocks, of which the first belongs at the given position.
+// AppendBlocks appends payload to dst as plain blocks, of which the first belongs at the given position.
 func AppendBlocks(dst, payload []byte, at Position) []byte {
+	longer := AppendUnplaced(dst, payload)
+	Key(nil).Place(longer[len(dst):], at)
+	return longer
+}
+
+// AppendUnplaced appends payload to dst as blocks whose place is not yet known. They have no checksums until Key.Place gives them those.
+func AppendUnplaced(dst, payload []byte) []byte {
 	dst = slices.Grow(dst, int(StoredBytes(int64(len(payload)))))
 	for {
 		n := min(len(payload), BlockPayloadBytes)
@@ -70,24 +82,14 @@ func AppendBlocks(dst, payload []byte, at Position) []byte {
 		if n == len(payload) {
 			flags = flagLastBlock
 		}
-		start := len(dst)
-		dst = binary.LittleEndian.AppendUint32(dst, 0) // The checksum, once it is known.
+		dst = binary.LittleEndian.AppendUint32(dst, 0)
 		dst = binary.LittleEndian.AppendUint16(dst, uint16(n))
 		dst = append(dst, flags, blockFormat)
 		dst = append(dst, payload[:n]...)
-		binary.LittleEndian.PutUint32(dst[start:], crc32.Checksum(dst[start+lengthAt:], castagnoli)^at.mask())
 		if flags == flagLastBlock {
 			return dst
 		}
-		payload, at = payload[n:], at.Plus(BlockBytes)
-	}
-}
-
-// MoveBlocks changes the checksums of whole blocks, made for one position, to suit another.
-func MoveBlocks(blocks []byte, from, to Position) {
-	for at := 0; at < len(blocks); at += BlockHeaderBytes + int(binary.LittleEndian.Uint16(blocks[at+lengthAt:])) {
-		moved := binary.LittleEndian.Uint32(blocks[at:]) ^ from.Plus(at).mask() ^ to.Plus(at).mask()
-		binary.LittleEndian.PutUint32(blocks[at:], moved)
+		payload = payload[n:]
 	}
 }
 
@@ -95,33 +97,71 @@ func MoveBlocks(blocks []byte, from, to Position) {
 type BlockReader struct {
 	Rest []byte   // What has yet to be checked.
 	At   Position // Where Rest belongs.
+	Key  Key      // The extent's. Skip needs none.
+
+	keystream *keystream
 }
 
-// Next checks one block, and moves past it if it is good. It returns the block's part of a
-// payload, and whether that ends the payload.
-func (r *BlockReader) Next() (part []byte, last bool, err error) {
+// Skip checks one block, and moves past it if it is good. It reports whether that ends a payload.
+func (r *BlockReader) Skip() (last bool, err error) {
+	block, err := r.check()
+	return err == nil && block[flagsAt]&flagLastBlock != 0, err
+}
+
+func (r *BlockReader) check() (block []byte, err error) {
 	stored := r.Rest
 	if len(stored) < BlockHeaderBytes {
-		return nil, false, ErrBadBlock
+		return nil, ErrBadBlock
 	}
 	end := BlockHeaderBytes + int(binary.LittleEndian.Uint16(stored[lengthAt:]))
-	if end > min(len(stored), BlockBytes) || stored[formatAt] != blockFormat ||
-		binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli)^r.At.mask() {
-		return nil, false, ErrBadBlock
+	if end > min(len(stored), BlockBytes) || stored[formatAt] != blockFormat && stored[formatAt] != encryptedFormat ||
+		binary.LittleEndian.Uint32(stored) != r.At.checksum(stored[:end]) {
+		return nil, ErrBadBlock
 	}
 	r.Rest, r.At = stored[end:], r.At.Plus(end)
-	return stored[BlockHeaderBytes:end], stored[flagsAt]&flagLastBlock != 0, nil
+	return stored[:end], nil
 }
 
-// AppendPayload checks blocks, and appends the part of their payload that is wanted.
+// open is check for a block whose payload is wanted. A plain one cannot be of an extent that has a key.
+func (r *BlockReader) open() (block []byte, err error) {
+	block, err = r.check()
+	switch hasKey := len(r.Key) > 0; {
+	case err != nil || hasKey == (block[formatAt] == encryptedFormat):
+		return block, err
+	case hasKey:
+		return nil, ErrBadBlock
+	}
+	return nil, ErrNoKey
+}
+
+// Next is Skip, but returns the block's part of a payload, which it decrypts where it lies, and whether that ends the payload.
+func (r *BlockReader) Next() (part []byte, last bool, err error) {
+	block, err := r.open()
+	if err != nil {
+		return nil, false, err
+	}
+	part = block[BlockHeaderBytes:]
+	if len(r.Key) > 0 {
+		r.keystream = r.Key.crypt(r.keystream, part, part, r.At.Offset-int64(len(part)))
+	}
+	return part, block[flagsAt]&flagLastBlock != 0, nil
+}
+
+// AppendPayload checks blocks, and appends the part of their payload that is wanted. Only plain blocks may overlap dst.
 func (r BlockReader) AppendPayload(dst []byte, skip, take int) ([]byte, error) {
 	for take > 0 {
-		part, _, err := r.Next()
-		if err != nil || skip > len(part) {
-			return nil, ErrBadBlock
+		offset := r.At.Offset + int64(BlockHeaderBytes+skip)
+		block, err := r.open()
+		if err != nil || BlockHeaderBytes+skip > len(block) {
+			return nil, cmp.Or(err, ErrBadBlock)
 		}
-		part = part[skip:min(len(part), skip+take)]
-		dst = append(dst, part...)
+		part := block[BlockHeaderBytes+skip : min(len(block), BlockHeaderBytes+skip+take)]
+		if start := len(dst); len(r.Key) > 0 {
+			dst = slices.Grow(dst, len(part))[:start+len(part)]
+			r.keystream = r.Key.crypt(r.keystream, dst[start:], part, offset)
+		} else {
+			dst = append(dst, part...)
+		}
 		skip, take = 0, take-len(part)
 	}
 	return dst, nil
@@ -132,7 +172,7 @@ func (r BlockReader) AppendPayload(dst []byte, skip, take int) ([]byte, error) {
 func CheckBlocks(stored []byte, at Position, ends bool) (good int, err error) {
 	blocks := BlockReader{Rest: stored, At: at}
 	for err == nil && len(blocks.Rest) > 0 && (ends || len(blocks.Rest) >= BlockBytes) {
-		_, _, err = blocks.Next()
+		_, err = blocks.Skip()
 	}
 	good = len(stored) - len(blocks.Rest)
 	if good == 0 {

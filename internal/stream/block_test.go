@@ -18,7 +18,7 @@ func FuzzBlocks(f *testing.F) {
 			t.Fatalf("%d bytes take %d, and StoredBytes says %d", len(payload), len(stored), StoredBytes(int64(len(payload))))
 		}
 		var joined []byte
-		for blocks := (BlockReader{stored, at}); len(blocks.Rest) > 0; {
+		for blocks := (BlockReader{Rest: stored, At: at}); len(blocks.Rest) > 0; {
 			part, last, err := blocks.Next()
 			if joined = append(joined, part...); err != nil || last != (len(blocks.Rest) == 0) {
 				t.Fatalf("last %t with %d bytes left: %v", last, len(blocks.Rest), err)
@@ -32,7 +32,7 @@ func FuzzBlocks(f *testing.F) {
 				t.Fatalf("blocks for %v pass at %v", at, other)
 			}
 			moved := bytes.Clone(stored)
-			if MoveBlocks(moved, at, other); !bytes.Equal(moved, AppendBlocks(nil, payload, other)) {
+			if Key(nil).Place(moved, other); !bytes.Equal(moved, AppendBlocks(nil, payload, other)) {
 				t.Fatalf("blocks that were moved to %v differ from those made for it", other)
 			}
 		}
@@ -45,7 +45,7 @@ func FuzzBlocks(f *testing.F) {
 
 // checkBlocks verifies that stored is whole, good blocks and nothing else.
 func checkBlocks(stored []byte, at Position) (err error) {
-	for blocks := (BlockReader{stored, at}); len(blocks.Rest) > 0 && err == nil; {
+	for blocks := (BlockReader{Rest: stored, At: at}); len(blocks.Rest) > 0 && err == nil; {
 		_, _, err = blocks.Next()
 	}
 	return err

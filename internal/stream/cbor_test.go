@@ -23,6 +23,7 @@ func TestEncodedBytes(t *testing.T) {
 		"CopyRequest":          CopyRequest{},
 		"CreateRequest":        CreateRequest{},
 		"DiskStatus":           DiskStatus{},
+		"Encryption":           Encryption{},
 		"Event":                Event{},
 		"Extent":               Extent{},
 		"ExtentCounts":         ExtentCounts{},

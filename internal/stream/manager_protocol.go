@@ -235,6 +235,8 @@ type Space struct {
 	// checkpoints, compaction and the set that has borrowed it.
 	Full bool `cbor:"Full"`
 
+	Encrypted bool `cbor:"Encrypted,omitempty"` // Every extent is, and every new one will be.
+
 	FreeCapacityBytes int64 `cbor:"RoomBytes"` // How much more could be stored. Zero if that is not known.
 
 	// GrantBytes is what could still be borrowed if uploads took all that they can. A blob extent that is

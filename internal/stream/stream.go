@@ -71,6 +71,10 @@ type Extent struct {
 	// snapshots, uses IDs again, and this tells the extents apart. Only Locate gives it.
 	Stamp uint64 `cbor:"Stamp,omitempty"`
 
+	// Key is empty, and KeyNumber zero, unless the extent is encrypted. Neither ever changes.
+	Key       Key       `cbor:"Key,omitempty" json:"-"`
+	KeyNumber KeyNumber `cbor:"KeyNumber,omitempty"` // Of the data key from which Key is derived.
+
 	// Coding is nil unless the extent has proved fragments. It may then have no Replicas.
 	Coding *Coding `cbor:"Coding,omitempty"`
 }

@@ -30,6 +30,8 @@ import (
 	"strake/internal/format"
 	"strake/internal/node"
 	"strake/internal/rpc/rpctest"
+	"strake/internal/secret"
+	"strake/internal/stream/keyring"
 	"strake/test/cluster"
 	"strake/test/must"
 )
@@ -57,7 +59,8 @@ type Options struct {
 	Racks int    // By default, four.
 	Seed  uint64 // Of the network's delays, and of what a power cut does to unsynced writes.
 
-	Format format.Version // By default, the newest.
+	Format       format.Version // By default, the newest.
+	NoEncryption bool
 }
 
 // Cluster is a running cluster. Only the test's own goroutine may stop and start its nodes.
@@ -152,6 +155,8 @@ func (c *Cluster) describe(options Options) {
 		add(fmt.Sprint("n", i+1), fmt.Sprint("r", i+1), admin.Frontend, admin.Partition, admin.Extent)
 	}
 	c.SetKeys(base64.StdEncoding.EncodeToString(bytes.Repeat([]byte("key!"), 16)), "")
+	masterKey := keyring.NewMasterText()
+	must.Succeed(c.t, os.WriteFile(filepath.Join(c.Dir, node.MasterKeyFile), []byte(masterKey), 0o600))
 	for i, n := range c.Nodes {
 		config := node.Config{
 			Format: node.ConfigFormat, Cluster: c.ID, ID: n.ID, Rack: n.Rack, Roles: n.Roles, DataDir: "data", PIDFile: "unused", Memory: 256 << 20,
@@ -159,6 +164,10 @@ func (c *Cluster) describe(options Options) {
 		}
 		path := filepath.Join(c.Dir, n.ID, "node.toml")
 		must.Succeed(c.t, os.Mkdir(filepath.Dir(path), 0o700))
+		if n.Has(admin.Coordinator) && c.Coordinators.Format >= format.V9 && !options.NoEncryption {
+			config.MasterKey = secret.File(node.MasterKeyFile)
+			must.Succeed(c.t, os.WriteFile(filepath.Join(c.Dir, n.ID, node.MasterKeyFile), []byte(masterKey), 0o600))
+		}
 		must.Succeed(c.t, os.WriteFile(path, config.Encode(), 0o600))
 		c.machines[n.ID] = newMachine(c, n, path, options.Seed<<8+uint64(i))
 	}

@@ -36,7 +36,7 @@ var extentMutations = []mutation{
 		one("stream/extent/commands.go", "if manager < s.table.manager {", "if false {")},
 
 	{10, "checksums are not checked",
-		one("stream/block.go", "binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli)^r.At.mask()", "false")},
+		one("stream/block.go", "binary.LittleEndian.Uint32(stored) != r.At.checksum(stored[:end])", "false")},
 
 	{13, "removed segments keep their space on a disk that is short of it",
 		one("stream/extent/journal/remove.go", "j.nameless[kept].size <= room", "room != 1")},

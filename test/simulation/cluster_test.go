@@ -54,6 +54,8 @@ type cluster struct {
 	history  history
 	erasure  stream.ErasurePolicy // Zero unless the test has set one.
 
+	masterKeys masterKeyFile
+
 	countsMu sync.Mutex
 	counts   map[string]int
 }
@@ -127,6 +129,7 @@ func (c *cluster) build(seed uint64) {
 	}
 	c.network.SetLatency(c.latency)
 	c.history.init(c)
+	c.masterKeys.add()
 	c.elect(0)
 	for _, n := range c.nodes {
 		n.start()

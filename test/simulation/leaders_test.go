@@ -60,7 +60,7 @@ func (c *cluster) elect(lastLingers time.Duration) {
 	endpoint, log := c.listen(ctx, l.addr()), c.log.With("node", l.addr())
 	detector := health.NewDetector(endpoint, log)
 	detector.Start(term)
-	streamStandby := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Health: detector, Log: log}).Standby()
+	streamStandby := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Health: detector, MasterKeys: c.masterKeys.open(), Log: log}).Standby()
 	service := rangemanager.NewService(rangemanager.Config{Endpoint: endpoint, Format: endpoint.Format(), Health: detector, WallClock: c.hosts[l.addr()].wallClock, Log: log})
 	rangeStandby := service.Standby()
 	var streams *streammanager.Manager

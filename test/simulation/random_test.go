@@ -62,6 +62,7 @@ func TestOneSeed(t *testing.T) {
 		faults = append(faults, codingFaults(slices.Clone(faults))...)
 	}
 	s.Outbox = true
+	rotates := *oneSeed%4 == 1
 	simulate(t, s, *oneSeed, func(c *cluster) {
 		if coded {
 			c.codeEagerly(random)
@@ -73,6 +74,9 @@ func TestOneSeed(t *testing.T) {
 		if s.Upgrading {
 			storm.planFinalize(random)
 		}
+		if rotates {
+			storm.planRotations(rand.New(rand.NewPCG(*oneSeed, 2)))
+		}
 		storm.rage()
 		c.heal()
 		if ruinous {
@@ -81,7 +85,11 @@ func TestOneSeed(t *testing.T) {
 		} else if !c.Failed() {
 			storm.reinstate()
 			c.checkService()
+			if rotates {
+				c.checkRewrite()
+			}
 			stopLoad()
+			c.checkDisksForPlaintext()
 			c.checkRecovery()
 		}
 		c.report()
@@ -156,6 +164,7 @@ func TestRandomFaults(t *testing.T) {
 		"forced splits", "forced merges", "forced moves", "compactions", "collections", "log switches", "KiB repaired",
 		"KiB of log pointed into at a kill", "KiB of journal retained at a kill",
 		"upgrades finalized", "KiB coded", "decoded reads", "outbox entries delivered",
+		"master keys replaced", "markers found without encryption",
 	} {
 		if totals[what] == 0 && *seeds >= defaultSeeds {
 			t.Errorf("the runs had no %s, so they prove less than they should", what)

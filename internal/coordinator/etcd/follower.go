@@ -48,6 +48,9 @@ func (f *follower) run(ctx, running context.Context) {
 	defer close(f.stopped)
 	for pause := time.Duration(0); wait.Sleep(running, pause) == nil; {
 		err := f.catchUp(ctx)
+		if err == nil && f.standby.Check != nil {
+			err = f.standby.Check()
+		}
 		f.warm.Store(err == nil)
 		f.failure.Store(&err)
 		f.member.noteDamage(err)

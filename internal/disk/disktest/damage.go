@@ -63,16 +63,31 @@ func (m *Memory) MisplacePage() (name string, offset int64) {
 func (m *Memory) Replace(old, replacement []byte) (found bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	file, at := m.find(old)
+	if file != nil {
+		file.garble(at, replacement)
+	}
+	return file != nil
+}
+
+// Holds reports whether some file has those bytes.
+func (m *Memory) Holds(wanted []byte) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	file, _ := m.find(wanted)
+	return file != nil
+}
+
+func (m *Memory) find(wanted []byte) (*inode, int64) {
 	for _, name := range slices.Sorted(maps.Keys(m.names)) {
 		file := m.names[name]
 		all := make([]byte, file.visible.size)
 		file.read(all, 0)
-		if at := bytes.Index(all, old); at >= 0 {
-			file.garble(int64(at), replacement)
-			return true
+		if at := bytes.Index(all, wanted); at >= 0 {
+			return file, int64(at)
 		}
 	}
-	return false
+	return nil, 0
 }
 
 // LoseWrites has the next count writes report success, and leave the bytes that were there:

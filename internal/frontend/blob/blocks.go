@@ -96,7 +96,7 @@ func (c *call) putBlockList() error {
 	}
 	receipt, err := c.ref.PutBlockList(c.r.Context(), choices, attributes, k)
 	sums.report(c.w)
-	c.w.SetBool("x-ms-request-server-encrypted", false)
+	c.w.SetBool("x-ms-request-server-encrypted", c.IsEncrypted())
 	return c.answer(http.StatusCreated, receipt, err)
 }
 

@@ -75,7 +75,7 @@ func copyProgress(o *blob.Origin) string {
 }
 
 // setProperties sets the headers that Get Blob and Get Blob Properties share.
-func setProperties(w *rest.Response, s *blob.Status) {
+func setProperties(w *rest.Response, s *blob.Status, encrypted bool) {
 	SetVersion(w, s.Modified)
 	setVersionID(w, s.Version)
 	if s.Version != 0 && s.Superseded == 0 {
@@ -89,7 +89,7 @@ func setProperties(w *rest.Response, s *blob.Status) {
 	setOptional(w, "Content-Language", s.ContentLanguage)
 	setOptional(w, "Content-Disposition", s.ContentDisposition)
 	setOptional(w, "Cache-Control", s.CacheControl)
-	w.SetBool("x-ms-server-encrypted", false)
+	w.SetBool("x-ms-server-encrypted", encrypted)
 	w.SetMetadata(s.Metadata)
 	setLease(w, s.Lease, s.Now)
 	setImmutability(w, &s.Immutability)
@@ -171,7 +171,7 @@ func (d details) writeProperties(x rest.XML, e *blob.Entry) {
 		x.Text("CopyProgress", copyProgress(o))
 		x.Time("CopyCompletionTime", o.Completed.Time())
 	}
-	x.Bool("ServerEncrypted", false)
+	x.Bool("ServerEncrypted", d.encrypted)
 	if len(e.Tags) > 0 {
 		x.Int("TagCount", int64(len(e.Tags)))
 	}

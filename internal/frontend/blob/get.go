@@ -27,7 +27,7 @@ func (c *call) getProperties() error {
 	if err != nil {
 		return err
 	}
-	setProperties(c.w, &s)
+	setProperties(c.w, &s, c.IsEncrypted())
 	setDigest(c.w, "Content-MD5", s.ContentMD5)
 	c.w.SetLength(s.Size)
 	c.grant.Override(c.w)
@@ -77,7 +77,7 @@ func (c *call) getBlob() error {
 	if err != nil {
 		return err
 	}
-	setProperties(c.w, &content.Status)
+	setProperties(c.w, &content.Status, c.IsEncrypted())
 	if within == (blob.Range{}) {
 		setDigest(c.w, "Content-MD5", content.ContentMD5)
 	} else {

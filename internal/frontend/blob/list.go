@@ -147,6 +147,7 @@ func (c *containerCall) listBlobs() error {
 	shown := details{
 		metadata: slices.Contains(include, "metadata"), tags: slices.Contains(include, "tags"), origin: slices.Contains(include, "copy"),
 		versions: listing.Versions, policy: slices.Contains(include, "immutabilitypolicy"), legalHold: slices.Contains(include, "legalhold"),
+		encrypted: c.IsEncrypted(),
 	}
 	if shown.tags {
 		c.in.reject(c.grant.Allow(listTags, c.container.Name))
@@ -183,7 +184,7 @@ func (c *containerCall) listBlobs() error {
 }
 
 // details are the optional parts of a listed blob.
-type details struct{ metadata, tags, origin, versions, policy, legalHold bool }
+type details struct{ metadata, tags, origin, versions, policy, legalHold, encrypted bool }
 
 func (d details) write(x rest.XML, e *blob.Entry) {
 	if e.IsPrefix {

@@ -89,7 +89,7 @@ func (c *call) receive(p *payload, commit func(blob.Body) error) error {
 		return err
 	}
 	c.w.Status = http.StatusCreated
-	c.w.SetBool("x-ms-request-server-encrypted", false)
+	c.w.SetBool("x-ms-request-server-encrypted", c.IsEncrypted())
 	p.report(c.w)
 	if p.structured {
 		c.w.SetHeader(structuredHeader, structuredFormat)

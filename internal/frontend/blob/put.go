@@ -86,7 +86,7 @@ func (c *call) putEmptyBlob(creation *blob.Creation) error {
 		return rest.InvalidHeader("x-ms-blob-type", creation.Type.String())
 	}
 	receipt, err := c.ref.Put(c.r.Context(), creation)
-	c.w.SetBool("x-ms-request-server-encrypted", false)
+	c.w.SetBool("x-ms-request-server-encrypted", c.IsEncrypted())
 	return c.answer(http.StatusCreated, receipt, err)
 }
 

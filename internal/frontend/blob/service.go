@@ -43,6 +43,8 @@ type Config struct {
 	Indexer *blob.Indexer // May be nil.
 	Packer  *blob.Packer  // May be nil.
 
+	Encrypted func() bool // Whether all that the cluster stores is. Nil for no.
+
 	MemoryBytes int64 // The front-end's, if that is known.
 
 	// Hosts are the cluster's Blob endpoints. The source of a copy may name any
@@ -51,6 +53,9 @@ type Config struct {
 
 	Outside http.RoundTripper // It reaches the outside sources of copies. Nil for the network.
 }
+
+// IsEncrypted is what answers say of every blob.
+func (c *Config) IsEncrypted() bool { return c.Encrypted != nil && c.Encrypted() }
 
 // Service is the Blob service.
 type Service struct {

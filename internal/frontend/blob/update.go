@@ -43,7 +43,7 @@ func (c *call) setMetadata() error {
 		return c.in.invalid
 	}
 	receipt, err := c.ref.SetMetadata(c.r.Context(), metadata, k)
-	c.w.SetBool("x-ms-request-server-encrypted", false)
+	c.w.SetBool("x-ms-request-server-encrypted", c.IsEncrypted())
 	return c.answer(http.StatusOK, receipt, err)
 }
 
@@ -67,6 +67,6 @@ func (c *call) snapshotBlob() error {
 	}
 	receipt, err := c.ref.Snapshot(c.r.Context(), metadata, k)
 	c.w.SetBytes("x-ms-snapshot", rest.AppendISOTime(nil, receipt.Snapshot.Time()))
-	c.w.SetBool("x-ms-request-server-encrypted", false)
+	c.w.SetBool("x-ms-request-server-encrypted", c.IsEncrypted())
 	return c.answer(http.StatusCreated, receipt, err)
 }

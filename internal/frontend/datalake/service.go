@@ -233,6 +233,6 @@ func (c *call) flag(name string) (bool, error) {
 func (c *call) answer(status int, receipt blob.Receipt, err error) error {
 	c.w.Status = status
 	blobapi.SetVersion(c.w, receipt.Modified)
-	c.w.SetBool(encryptedHeader, false)
+	c.w.SetBool(encryptedHeader, c.blobs.IsEncrypted())
 	return err
 }

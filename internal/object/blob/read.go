@@ -74,8 +74,8 @@ func (t *Content) code(c *codec) {
 	list(c, &t.Extents, codeExtent)
 }
 
-// codedKind is added to the kind of an extent whose Coding follows.
-const codedKind stream.Kind = 1 << 6
+// These are added to the kind of an extent whose Key follows, and of one whose Coding does.
+const encryptedKind, codedKind stream.Kind = 1 << 5, 1 << 6
 
 func codeNode(m *rpc.Node, c *codec) {
 	text(c, &m.ID)
@@ -88,9 +88,16 @@ func codeExtent(e *stream.Extent, c *codec) {
 	if e.Coding != nil {
 		kind |= codedKind
 	}
+	if len(e.Key) > 0 {
+		kind |= encryptedKind
+	}
 	number(c, &e.ID)
 	number(c, &kind)
-	e.Kind = kind &^ codedKind
+	e.Kind = kind &^ (encryptedKind | codedKind)
+	if kind&encryptedKind != 0 {
+		c.bytes((*[]byte)(&e.Key))
+		e.Key = slices.Clone(e.Key) // It outlives the reply.
+	}
 	if kind&codedKind != 0 {
 		if c.decoding {
 			e.Coding = new(stream.Coding)

@@ -7,12 +7,12 @@ import (
 	"strake/internal/stream"
 )
 
-// RewriteAll moves the range's blobs out of every extent that is sealed at present, however little that wastes.
+// Rewrite moves the range's blobs out of the wanted extents that are sealed at present, however little that wastes.
 // The next collection drops those extents.
-func (c *Collector) RewriteAll(ctx context.Context) error {
+func (c *Collector) Rewrite(ctx context.Context, wanted func(stream.Extent) bool) error {
 	old := map[stream.ExtentID]bool{}
 	for _, extent := range c.config.Set.Extents(stream.Blobs) {
-		old[extent.ID] = extent.Sealed
+		old[extent.ID] = extent.Sealed && wanted(extent)
 	}
 	for more := true; more; {
 		err := c.collect(ctx, true, func(ctx context.Context, used []extentUse, _ recentWrites) (bool, error) {

@@ -36,6 +36,15 @@ func (t *Tree) CompactInSteps(ctx context.Context, mode Mode, between func(conte
 	return c.run(ctx)
 }
 
+// Rewrite is a compaction of Everything that keeps no table as it is.
+func (t *Tree) Rewrite(ctx context.Context) error {
+	defer t.measure(ctx)
+	l := t.view.Load().layout
+	c := t.newCompaction(l, t.choose(l, Everything))
+	c.keepsNone = true
+	return c.run(ctx)
+}
+
 // compaction merges adjacent runs into the oldest of them, from the lowest key to
 // the highest, and drops their rows that newer runs hide. Below position the newer inputs are
 // empty, so the tree is sound between any two steps, and each step starts afresh from the
@@ -47,6 +56,7 @@ type compaction struct {
 	position []byte
 	between  func(context.Context) error
 
+	keepsNone  bool
 	gathersAll bool
 	sparse     map[TableID]bool // Values in these sources are gathered in any case.
 
@@ -171,7 +181,7 @@ func (c *compaction) merge(m *merger, newer *shadows, older *prober, out *runWri
 // canKeep reports whether the window that m is about to enter can go to the output
 // as it is: no other input has a row within it, and rewriting would gain nothing.
 func (c *compaction) canKeep(w *window, m *merger, older *prober) bool {
-	if len(m.heads) > 1 && w.EndsAfter(m.heads[1].key) {
+	if c.keepsNone || len(m.heads) > 1 && w.EndsAfter(m.heads[1].key) {
 		return false
 	}
 	if w.clipped || w.hasPointers() || c.tree.straddlesApart(w) || w.table.Bytes < c.tree.tableBytes()/smallTableDivisor {

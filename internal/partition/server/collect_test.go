@@ -72,7 +72,7 @@ func TestOneCollectionMovesMoreSpansThanItCanPlanAtOnce(t *testing.T) {
 		r.blobs.Roll()
 		time.Sleep(time.Minute)
 		liveBytes, written := r.collector.LiveBytes(), r.blobs.Written()
-		b.must(r.collector.RewriteAll(b.Context()))
+		b.must(r.collector.Rewrite(b.Context(), func(stream.Extent) bool { return true }))
 		if r.collector.LiveBytes() != liveBytes || r.blobs.Written() != 2*written {
 			t.Errorf("%d live bytes became %d, and %d of %d were copied", liveBytes, r.collector.LiveBytes(), r.blobs.Written()-written, written)
 		}

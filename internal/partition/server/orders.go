@@ -34,6 +34,7 @@ func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.PauseMoves.Serve(endpoint, s.pauseMoves)
 	partition.Collect.Serve(endpoint, onRange(s, (*Range).collectNow))
 	partition.Rewrite.Serve(endpoint, onRange(s, (*Range).rewriteNow))
+	partition.Rekey.Serve(endpoint, s.rekey)
 }
 
 // checkManager refuses a manager that has been replaced.

@@ -31,7 +31,7 @@ func (e *slowExtent) append(ctx context.Context, payloads ...[]byte) (stream.Pos
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	start, blocks := stream.Position{Extent: 7, Offset: int64(len(e.stored))}, asBlocks(payloads...)
-	stream.MoveBlocks(blocks, stream.Position{}, start)
+	stream.Key(nil).Place(blocks, start)
 	e.stored, e.appends = append(e.stored, blocks...), e.appends+1
 	return start, nil
 }

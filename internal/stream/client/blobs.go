@@ -46,6 +46,8 @@ type BlobWriter struct {
 
 	requests *blobGroups
 
+	sending sync.Mutex // Keeps appends in order while they are encrypted, which takes too long for mu. It is taken first.
+
 	mu       sync.Mutex
 	open     []*blobExtent // The outgoing ones come last.
 	closed   bool
@@ -99,17 +101,28 @@ func (w *BlobWriter) canTake(hedging bool) bool {
 // send starts an append, which the caller must settle. It reports false if no extent will do.
 func (w *BlobWriter) send(payloads [][]byte, class admission.Class, hedging bool, ended wait.Signal) (blobAttempt, bool) {
 	blocks := asBlocks(payloads...)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	extent := w.chooseLocked(hedging)
+	w.sending.Lock()
+	defer w.sending.Unlock()
+	extent, offset, transfer := w.reserve(int64(len(blocks)), hedging)
 	if extent == nil {
 		return blobAttempt{}, false
+	}
+	return blobAttempt{w.set.client.sendBulk(extent.location, offset, class, blocks, ended), extent, transfer}, true
+}
+
+// reserve gives an append its place, if an extent will do, and says how long it may take to get there.
+func (w *BlobWriter) reserve(size int64, hedging bool) (extent *blobExtent, offset int64, transfer time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	extent = w.chooseLocked(hedging)
+	if extent == nil {
+		return nil, 0, 0
 	}
 	if hedging {
 		w.set.client.counters.hedgedAppends.Add(1)
 	}
-	start := stream.Position{Extent: extent.id(), Offset: extent.sent}
-	extent.sent += int64(len(blocks))
+	offset = extent.sent
+	extent.sent += size
 	extent.inFlight++
 	// With no spare the manager may be away, so a full extent grows on, as far as any may.
 	full := extent.sent >= blobExtentLimit(extent.heldBytes, w.set.client.grantBytes.Load())
@@ -120,11 +133,10 @@ func (w *BlobWriter) send(payloads [][]byte, class admission.Class, hedging bool
 	if extent.sent >= maxBlobExtentBytes {
 		w.leaveLocked(extent)
 	}
-	if (full || start.Offset == 0) && w.allocating.Taken() == 0 {
+	if (full || offset == 0) && w.allocating.Taken() == 0 {
 		go w.allocateAhead(openBlobExtents)
 	}
-	a := w.set.client.sendBulk(extent.location, start.Offset, class, blocks, ended)
-	return blobAttempt{a, extent, transferTime(extent.sent - extent.acknowledged)}, true
+	return extent, offset, transferTime(extent.sent - extent.acknowledged)
 }
 
 // settle ends an append. Acknowledged is the extent's length with it, if it succeeded.
@@ -304,7 +316,7 @@ func (w *BlobWriter) Writes(id stream.ExtentID) bool {
 // Roll ends the extents that have been written to, so that they can be collected. Those that the writer
 // cannot do without stay until the manager has replaced them, unless the cluster is full.
 func (w *BlobWriter) Roll() {
-	written := w.writtenExtents()
+	written := w.openExtents(func(e *blobExtent) bool { return e.sent > 0 || w.set.IsOutdated(e.extent) })
 	if len(written) == 0 {
 		return
 	}
@@ -319,11 +331,10 @@ func (w *BlobWriter) Roll() {
 	}
 }
 
-// writtenExtents returns the open extents that have been written to.
-func (w *BlobWriter) writtenExtents() []*blobExtent {
+func (w *BlobWriter) openExtents(wanted func(*blobExtent) bool) []*blobExtent {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(w.open), func(e *blobExtent) bool { return e.sent == 0 })
+	return slices.DeleteFunc(slices.Clone(w.open), func(e *blobExtent) bool { return !wanted(e) })
 }
 
 func (w *BlobWriter) leave(extents []*blobExtent) {
@@ -347,7 +358,7 @@ func (w *BlobWriter) SealAll(ctx context.Context) (used []stream.ExtentID, err e
 			used = append(used, extent.ID)
 		}
 	}
-	w.leave(w.writtenExtents())
+	w.leave(w.openExtents(func(e *blobExtent) bool { return e.sent > 0 }))
 	return used, nil
 }
 

@@ -44,7 +44,7 @@ func asBlocks(payloads ...[]byte) []byte {
 	}
 	blocks := buffer.Get(int(size))[:0]
 	for _, payload := range payloads {
-		blocks = stream.AppendBlocks(blocks, payload, stream.Position{}.Plus(len(blocks)))
+		blocks = stream.AppendUnplaced(blocks, payload)
 	}
 	return blocks
 }
@@ -54,7 +54,7 @@ func asBlocks(payloads ...[]byte) []byte {
 // may order the calls to it.
 func (c *Client) sendBulk(extent *location, offset int64, class admission.Class, blocks []byte, ended wait.Signal) *bulkAppend {
 	header := stream.AppendHeader{Extent: extent.id(), Offset: offset, Class: class}
-	stream.MoveBlocks(blocks, stream.Position{}, header.Start())
+	extent.extent.Key.Place(blocks, header.Start())
 	a := &bulkAppend{client: c, extent: extent, start: header.Start(), size: int64(len(blocks)), class: class, tally: tally{sentAt: c.uptime()}}
 	head := header.AppendTo(nil)
 	for i, replica := range extent.replicas {

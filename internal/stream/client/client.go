@@ -12,6 +12,7 @@
 //  2. A writer seals an extent only at a length beyond which it has reported
 //     nothing durable, and from then on no answer from it confirms a read.
 //  3. Bytes are returned only after their checksums have passed here.
+//  4. An offset of an extent is sent with one content only, since a second would reuse its keystream.
 package client
 
 import (
@@ -91,7 +92,8 @@ type Client struct {
 
 	searching         atomic.Bool // A search is under way, or has lately failed.
 	managerSilent     atomic.Bool
-	full              atomic.Bool
+	full, encrypted   atomic.Bool
+	informed          atomic.Bool // The manager has answered at least once.
 	freeCapacityBytes atomic.Int64
 	grantBytes        atomic.Int64 // As in stream.Space.
 
@@ -131,6 +133,8 @@ func (c *Client) Run(ctx context.Context) {
 // followSpace keeps asking the manager whether the cluster takes writes. It asks less often while nothing is likely to change that.
 func (c *Client) followSpace(ctx context.Context) {
 	const ticksWhileSettled, ampleBytes = 5, 10 << 40
+	for c.askSpace(ctx) != nil && wait.Sleep(ctx, retryPause) == nil {
+	}
 	var ticks, appends int64
 	for range wait.Ticks(ctx, maintenanceInterval) {
 		ticks++
@@ -139,18 +143,28 @@ func (c *Client) followSpace(ctx context.Context) {
 			continue
 		}
 		appends = c.counters.logAppends.Load()
-		space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{})
-		c.managerSilent.Store(err != nil)
-		c.writable.Store(err == nil && space.Writable)
-		c.racksToSpare.Store(err == nil && space.RacksToSpare)
-		if err == nil {
-			c.anyNodeAvoidable.Store(space.AnyNodeAvoidable)
-			c.full.Store(space.Full)
-			c.freeCapacityBytes.Store(space.FreeCapacityBytes)
-			c.grantBytes.Store(space.GrantBytes)
-		}
+		_ = c.askSpace(ctx) // It has been noted.
 	}
 }
+
+func (c *Client) askSpace(ctx context.Context) error {
+	space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{})
+	c.managerSilent.Store(err != nil)
+	c.writable.Store(err == nil && space.Writable)
+	c.racksToSpare.Store(err == nil && space.RacksToSpare)
+	if err == nil {
+		c.anyNodeAvoidable.Store(space.AnyNodeAvoidable)
+		c.full.Store(space.Full)
+		c.freeCapacityBytes.Store(space.FreeCapacityBytes)
+		c.grantBytes.Store(space.GrantBytes)
+		c.encrypted.Store(space.Encrypted)
+		c.informed.Store(true)
+	}
+	return err
+}
+
+// Informed reports whether Run has had an answer from the manager.
+func (c *Client) Informed() bool { return c.informed.Load() }
 
 // ManagerSilent reports whether the stream manager has lately failed to answer, as when no coordinator leads.
 func (c *Client) ManagerSilent() bool { return c.managerSilent.Load() }

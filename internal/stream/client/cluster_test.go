@@ -16,6 +16,7 @@ import (
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
 	"strake/internal/stream/extent"
+	"strake/internal/stream/keyring"
 	"strake/internal/stream/manager"
 )
 
@@ -64,13 +65,21 @@ func (l *countedLeader) Call(ctx context.Context, method rpc.Method, head, body 
 // unmirrored are the stories that name nodes whose choice rests on all disks being equally busy.
 var unmirrored = []string{"takeover_from_a_slow_owner", "nobody_is_late_when_all_are_slow", "replay_after_a_checkpoint", "restarted_replicas"}
 
+// masterKeysFor encrypts every cluster but those of the tests that find what to damage by its bytes.
+func masterKeysFor(t *testing.T) *keyring.Masters {
+	if slices.Contains([]string{"bad_blob_replicas", "TestAReadThatMustNotWaitGivesTheRightBytesOrNone"}, path.Base(t.Name())) {
+		return nil
+	}
+	return keyring.Holding(keyring.NewMasterText())
+}
+
 func newCluster(ctx context.Context, t *testing.T) *cluster {
 	c := &cluster{T: t, ctx: ctx, network: rpctest.NewNetwork(), nodes: map[string]*machine{}, harmed: map[string]bool{}}
 	c.network.SetLatency(func(from, _ string) time.Duration {
 		delay, _ := c.delays.LoadOrStore(from, time.Duration(0))
 		return hopLatency + delay.(time.Duration)
 	})
-	service := manager.NewService(manager.Config{Endpoint: c.listen(ctx, managerAddr), Log: quiet, NoMirror: slices.Contains(unmirrored, path.Base(t.Name()))})
+	service := manager.NewService(manager.Config{Endpoint: c.listen(ctx, managerAddr), MasterKeys: masterKeysFor(t), Log: quiet, NoMirror: slices.Contains(unmirrored, path.Base(t.Name()))})
 	streams, err := service.Standby().Lead(new(coordinatortest.Memory).Begin(ctx))
 	c.must(err)
 	c.must(streams.Relink(nil, []stream.SetID{storySet}))

@@ -35,6 +35,11 @@ type location struct {
 
 func (l *location) id() stream.ExtentID { return l.extent.ID }
 
+// blocks reads the answer to a request for some of the extent.
+func (l *location) blocks(stored []byte, request stream.ReadRequest) stream.BlockReader {
+	return stream.BlockReader{Rest: stored, At: request.Start(), Key: l.extent.Key}
+}
+
 func (l *location) nodes() []string {
 	nodes := make([]string, len(l.replicas))
 	for i, replica := range l.replicas {

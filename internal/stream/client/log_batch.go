@@ -28,20 +28,22 @@ const (
 type batch struct {
 	first, last uint64
 	blocks      []byte
-	at          stream.Position // Where the blocks were last sent.
+	at          stream.Position // Where the blocks were last sent,
+	key         stream.Key      // and with which key.
 	flights     int             // How many extents it has been sent to.
 	sentAt      time.Duration   // To the first of them, as Client.uptime.
 }
 
-// launch counts a flight, and returns the batch's blocks with checksums for the given position.
-func (b *batch) launch(at stream.Position, now time.Duration) []byte {
+// launch counts a flight, and returns the batch's blocks for the given position.
+func (b *batch) launch(key stream.Key, at stream.Position, now time.Duration) []byte {
 	if b.flights == 0 {
 		b.sentAt = now
 	} else { // The earlier flight may still be on its way out.
 		b.blocks = slices.Clone(b.blocks)
+		b.key.Decrypt(b.blocks, b.at)
 	}
-	stream.MoveBlocks(b.blocks, b.at, at)
-	b.at = at
+	key.Place(b.blocks, at)
+	b.key, b.at = key, at
 	b.flights++
 	return b.blocks
 }

@@ -128,7 +128,7 @@ func (l *Log) Roll(ctx context.Context) error {
 	l.mu.Lock()
 	l.wants.sparesRefused = false
 	for _, e := range l.open {
-		e.outgoing = e.home || e.sentBytes > 0
+		e.outgoing = e.home || e.sentBytes > 0 || l.set.IsOutdated(e.extent)
 		if !e.outgoing {
 			kept = append(kept, e)
 		}

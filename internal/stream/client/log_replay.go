@@ -176,7 +176,7 @@ func (s *Set) readPart(id stream.ExtentID, offset int64, limit func(stream.Exten
 		wanted, began := min(replayReadBytes, end-appends.at.Offset), time.Now()
 		length := max(s.client.pieceBytes(transfer, id, wanted), min(s.replayPiece.bytes, wanted))
 		request := stream.ReadRequest{Extent: id, Offset: appends.at.Offset, Length: length}
-		err := s.client.readStored(ctx, transfer, request, func(stored []byte) error { return appends.take(stored, request.Offset+length == end) })
+		err := s.client.readStored(ctx, transfer, request, func(stored stream.BlockReader) error { return appends.take(stored, request.Offset+length == end) })
 		if err != nil && extent.Unconfirmed {
 			_ = s.Refresh([]stream.ExtentID{id}) // Its tail may have been given up, in time for the next try.
 		}
@@ -252,9 +252,8 @@ type appendReader struct {
 
 // take checks the next stored blocks, and joins those of each append where they lie. It leaves
 // off a last block that the read may have cut short. If it fails, it has taken nothing.
-func (r *appendReader) take(stored []byte, endsExtent bool) error {
-	next, blocks := *r, stream.BlockReader{Rest: stored, At: r.at}
-	payload := stored[:0]
+func (r *appendReader) take(blocks stream.BlockReader, endsExtent bool) error {
+	next, payload := *r, blocks.Rest[:0]
 	for len(blocks.Rest) >= stream.BlockBytes || endsExtent && len(blocks.Rest) > 0 {
 		part, last, err := blocks.Next()
 		if err != nil {

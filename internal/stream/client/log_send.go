@@ -72,7 +72,7 @@ func (l *Log) reserve(r *round, reserved []*flight) (*logExtent, []*flight) {
 			break
 		}
 		f.header = stream.AppendHeader{Extent: e.id(), Offset: e.sentBytes, Acknowledged: e.acknowledged}
-		f.blocks = b.launch(f.header.Start(), now)
+		f.blocks = b.launch(e.extent.Key, f.header.Start(), now)
 		reserved = append(reserved, f)
 		e.sentThrough, e.sentBytes, e.announced = f.last, f.end, e.acknowledged
 		e.flights = append(e.flights, f)

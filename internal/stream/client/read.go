@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -69,9 +70,9 @@ func (c *Client) read(ctx context.Context, dst []byte, span stream.Span, offset,
 	for length > 0 {
 		request, skip, take := coveringBlocks(span, offset, c.pieceBytes(transfer, span.Extent, length))
 		request.Class, request.Kept = classOf(ctx), kept
-		err := c.readStored(ctx, transfer, request, func(stored []byte) error {
-			defer buffer.Put(stored)
-			longer, err := stream.BlockReader{Rest: stored, At: request.Start()}.AppendPayload(slices.Grow(dst, int(length)), int(skip), int(take))
+		err := c.readStored(ctx, transfer, request, func(stored stream.BlockReader) error {
+			defer buffer.Put(stored.Rest)
+			longer, err := stored.AppendPayload(slices.Grow(dst, int(length)), int(skip), int(take))
 			if err == nil {
 				dst = longer
 			}
@@ -119,7 +120,7 @@ func coveringBlocks(span stream.Span, offset, length int64) (request stream.Read
 // readStored offers accept the requested bytes from one replica after another,
 // until it is satisfied. If none will do, the extent may have been repaired
 // elsewhere, so it tries where it has heard that it is, and then where the manager says. The transfer may be nil.
-func (c *Client) readStored(ctx context.Context, transfer *window.Transfer, request stream.ReadRequest, accept func([]byte) error) error {
+func (c *Client) readStored(ctx context.Context, transfer *window.Transfer, request stream.ReadRequest, accept func(stream.BlockReader) error) error {
 	c.counters.reads.Add(1)
 	known := c.locations.get(request.Extent)
 	if known != nil && c.readAt(ctx, transfer, known, request, accept) == nil {
@@ -290,7 +291,7 @@ func (c *Client) offer(from replica, result readResult, id stream.ExtentID, acce
 		return result.err
 	}
 	err := accept(result.stored)
-	if err != nil {
+	if err != nil && !errors.Is(err, stream.ErrNoKey) {
 		go from.reportSuspect(id, c.config.Log)
 	}
 	return err

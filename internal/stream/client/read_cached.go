@@ -27,7 +27,7 @@ func (c *Client) ReadIfCached(dst []byte, span stream.Span, offset, length int64
 		return dst, false
 	}
 	defer buffer.Put(stored)
-	longer, err := stream.BlockReader{Rest: stored, At: request.Start()}.AppendPayload(slices.Grow(dst, int(length)), int(skip), int(take))
+	longer, err := extent.blocks(stored, request).AppendPayload(slices.Grow(dst, int(length)), int(skip), int(take))
 	if err != nil { // Read will report the damage.
 		return dst, false
 	}

@@ -100,7 +100,8 @@ func (c *Client) CodeOf(id stream.ExtentID) stream.Code {
 }
 
 // readAt prefers fragments to replicas, since an extent that has both is usually about to lose its replicas.
-func (c *Client) readAt(ctx context.Context, transfer *window.Transfer, extent *location, request stream.ReadRequest, accept func([]byte) error) error {
+func (c *Client) readAt(ctx context.Context, transfer *window.Transfer, extent *location, request stream.ReadRequest, take func(stream.BlockReader) error) error {
+	accept := func(stored []byte) error { return take(extent.blocks(stored, request)) }
 	if extent.fragments != nil {
 		if err := c.readCoded(ctx, transfer, extent, request, accept); err == nil || len(extent.replicas) == 0 {
 			return err

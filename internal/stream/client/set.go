@@ -34,6 +34,7 @@ type Set struct {
 	replayed       atomic.Int64
 	replayedStored atomic.Int64  // The same, before it was decompressed.
 	dropCount      atomic.Uint64 // See Drops.
+	wantedKey      atomic.Uint64 // See Outdate.
 
 	turn     wait.Slots   // Held for the whole of a commit.
 	sequence uint64       // Guarded by turn.

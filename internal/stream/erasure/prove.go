@@ -111,7 +111,7 @@ func (c *blockChecker) take(more []byte, leastBytes int) {
 	c.pending = append(c.pending, more...)
 	blocks := stream.BlockReader{Rest: c.pending, At: c.at}
 	for !c.inPadding && len(blocks.Rest) >= leastBytes {
-		if _, last, err := blocks.Next(); err == nil {
+		if last, err := blocks.Skip(); err == nil {
 			c.endsPayload = last
 		} else {
 			c.inPadding = true

@@ -24,7 +24,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // that make whole payloads.
 func goodPrefix(stored []byte, at stream.Position) (good, whole int) {
 	for blocks := (stream.BlockReader{Rest: stored, At: at}); good < len(stored); {
-		_, last, err := blocks.Next()
+		last, err := blocks.Skip()
 		if err != nil {
 			break
 		}

@@ -138,7 +138,7 @@ func inThreeRacks(nodes [stream.Replicas]*node) bool {
 // listNew adds an open extent to the metadata, and to the set that writes it. Its caller must submit it.
 func (m *Manager) listNew(s *set, id stream.ExtentID, kind stream.Kind, nodes [stream.Replicas]*node) *extent {
 	// The stamp is not from m.random, which is the same in a copy of the cluster.
-	e := &extent{id: id, stamp: rand.Uint64(), kind: kind, writer: s.id, writerLists: true, nodes: nodes}
+	e := &extent{id: id, stamp: rand.Uint64(), key: m.meta.keys.Newest(), kind: kind, writer: s.id, writerLists: true, nodes: nodes}
 	e.checkRacks()
 	m.meta.checkUnusedID(id)
 	m.meta.addExtent(e)

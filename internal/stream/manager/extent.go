@@ -8,6 +8,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/stream/keyring"
 )
 
 // extent is the record of an extent. It is kept small, since there may be millions.
@@ -21,6 +22,7 @@ type extent struct {
 	logEnd       int64                  // Where its writer left a log that the manager had sealed further on, or else zero.
 	nodes        [stream.Replicas]*node // All are nil if it has only fragments.
 	coding       *coding                // Nil unless it has fragments.
+	key          *keyring.DataKey       // Nil unless it is encrypted.
 	kind         stream.Kind
 	writerLists  bool // The writer has not dropped it, though a relink may have retired the writer.
 	sealed       bool
@@ -96,6 +98,7 @@ func (e *extent) describe() stream.Extent {
 		members[i] = n.Node
 	}
 	described := stream.Extent{ID: e.id, Kind: e.kind, Replicas: members, Sealed: e.sealed, Length: e.length, Unconfirmed: e.unconfirmed, LogEnd: e.logEnd}
+	described.Key, described.KeyNumber = e.key.Derive(e.id, e.stamp), e.key.Number()
 	if e.unconfirmed {
 		described.Acknowledged = e.acknowledged
 	}

@@ -25,7 +25,7 @@
 //     A missing record deletes nothing.
 //  6. A node holding replicas that this cluster cannot have made gets no commands.
 //  7. Work grows with what changes and with the number of nodes. Only a new
-//     Standby, the inventories and Verify go through all extents.
+//     Standby, the inventories, Verify and DescribeEncryption go through all extents.
 //  8. A command names its node. One that has been shut out never serves again.
 //  9. A new node is given nothing until earlier members have stored a node list that names it (joining.go).
 //  10. Fragments are recorded only once a node has proved them, and one that is made again or found only if it has the proved digest.
@@ -65,6 +65,7 @@ type Manager struct {
 	usages     *usageTracker      // Adds up the live bytes of shared extents.
 	publisher  *nodeListPublisher // Makes the node list that every node keeps.
 	joins      *joinController    // Lets new nodes join.
+	keys       *keyKeeper         // Rotates the data keys.
 
 	pulse         chan struct{}
 	healthChanged wait.Signal
@@ -93,6 +94,7 @@ func newManager(config Config, meta *metadata) *Manager {
 	}
 	m.salvager = &salvager{leadership: l, meta: meta, tracker: m.tracker, sealer: m.sealer, converter: m.converter, beforeLoss: config.BeforeLoss}
 	m.verifier = &verifier{leadership: l, meta: meta, assessor: m.assessor, tracker: m.tracker}
+	m.keys = &keyKeeper{leadership: l, meta: meta, masters: config.MasterKeys}
 	m.usages = &usageTracker{leadership: l, meta: meta, usage: map[*extent]map[stream.SetID]int64{}}
 	return m
 }

@@ -5,6 +5,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/stream/keyring"
 )
 
 // metadata is the stored state in memory, with the indexes and counts that follow from it. A Standby
@@ -20,11 +21,13 @@ type metadata struct {
 	deleted deletedIDs
 	ids     idSource
 	pins    pins
+	keys    keyring.Ring
 
 	codedMetadata
 
-	counts      stream.ExtentCounts
-	bytesToCopy int64 // What repair must copy for every extent to have three sound replicas.
+	counts       stream.ExtentCounts
+	plainExtents int64
+	bytesToCopy  int64 // What repair must copy for every extent to have three sound replicas.
 }
 
 func newMetadata() *metadata {
@@ -116,6 +119,9 @@ func (md *metadata) account(e *extent, sign int64) {
 	md.counts.Total += sign
 	md.counts.Bytes += sign * e.length
 	md.bytesToCopy += sign * e.length * int64(e.tally.copiesToMake)
+	if e.key == nil {
+		md.plainExtents += sign
+	}
 	if !e.sealed {
 		md.counts.Open += sign
 	}

@@ -10,6 +10,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/stream/keyring"
 	"strake/internal/wire"
 )
 
@@ -28,6 +29,7 @@ const (
 	// codedRecordFormat is that of an extent with fragments. Its record begins with those, and may name no replicas.
 	codedRecordFormat = 4
 
+	keysRecord    = "0-keys"
 	nodeRecord    = "1-node"
 	setRecord     = "2-set"
 	rootsRecord   = "3-roots"
@@ -117,17 +119,20 @@ func (e *extent) op() coordinator.Op {
 	if e.unconfirmed {
 		b = wire.AppendUint(b, uint64(e.acknowledged))
 	}
-	if e.logEnd > 0 || e.forced {
+	if e.logEnd > 0 || e.forced || e.key != nil {
 		b = wire.AppendUint(b, uint64(e.logEnd))
 	}
-	if e.forced {
-		b = wire.AppendBool(b, true)
+	if e.forced || e.key != nil {
+		b = wire.AppendBool(b, e.forced)
+	}
+	if e.key != nil {
+		b = wire.AppendUint(b, uint64(e.key.Number()))
 	}
 	return coordinator.Op{Key: recordKey(extentRecord, e.id), Value: b}
 }
 
 // read fills in the numbers of the replicas' nodes, and leaves e.nodes as it was.
-func (e *extent) read(r *wire.Reader, nodes []uint64) {
+func (e *extent) read(r *wire.Reader, nodes []uint64, keys *keyring.Ring) (err error) {
 	e.kind, e.writer = stream.Kind(r.Byte()), stream.SetID(r.Uint())
 	e.writerLists, e.sealed, e.unconfirmed, e.dropped, e.length = r.Bool(), r.Bool(), r.Bool(), r.Bool(), int64(r.Uint())
 	if b := r.Fixed(8); b != nil {
@@ -144,6 +149,10 @@ func (e *extent) read(r *wire.Reader, nodes []uint64) {
 		e.logEnd = int64(r.Uint())
 	}
 	e.forced = r.Len() > 0 && r.Bool()
+	if r.Len() > 0 {
+		e.key, err = keys.Numbered(stream.KeyNumber(r.Uint()))
+	}
+	return err
 }
 
 func (r run) op() coordinator.Op {

@@ -8,6 +8,7 @@ import (
 	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/stream/keyring"
 )
 
 // Config is what a Service needs.
@@ -24,6 +25,9 @@ type Config struct {
 
 	// BeforeLoss is called before a log is sealed by force, and can prevent that by failing. It may be nil.
 	BeforeLoss func(context.Context) error
+
+	// MasterKeys may be nil if the cluster is not encrypted. A new one is if they hold a key.
+	MasterKeys *keyring.Masters
 
 	// NoMirror keeps the manager's own writes off the nodes' disks, for tests that time those exactly.
 	NoMirror bool
@@ -58,6 +62,10 @@ func NewService(config Config) *Service {
 	trackerOf := func(m *Manager) *nodeTracker { return m.tracker }
 	salvagerOf := func(m *Manager) *salvager { return m.salvager }
 	reconcilerOf := func(m *Manager) *reconciler { return m.reconciler }
+	keysOf := func(m *Manager) *keyKeeper { return m.keys }
+	stream.ListMasterKeys.Serve(endpoint, s.listMasterKeys)
+	coordinator.Serve(endpoint, leaderState, stream.UseMasterKey, by(keysOf, (*keyKeeper).useMasterKey))
+	coordinator.Serve(endpoint, leaderState, stream.DescribeEncryption, by(keysOf, (*keyKeeper).describe))
 	coordinator.Serve(endpoint, leaderState, stream.Acquire, ifLatest((*Manager).acquire))
 	coordinator.Serve(endpoint, leaderState, stream.Preview, (*Manager).preview)
 	coordinator.Serve(endpoint, leaderState, stream.Allocate, ifLatest((*Manager).allocate))

@@ -68,5 +68,6 @@ func (st *spaceTracker) checkSpace(context.Context, rpc.None) (stream.Space, err
 	return stream.Space{
 		Full: st.full, FreeCapacityBytes: st.freeCapacityBytes, GrantBytes: st.grantBytes,
 		AnyNodeAvoidable: st.avoidable, RacksToSpare: st.racksToSpare, Writable: st.meta.nodes.threeRacksAreUp(),
+		Encrypted: st.meta.keys.Newest() != nil && st.meta.plainExtents == 0,
 	}, nil
 }

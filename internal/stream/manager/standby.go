@@ -44,6 +44,9 @@ func (s *Standby) Lead(term coordinator.Term) (*Manager, error) {
 	if err := s.checkWhole(); err != nil {
 		return nil, fmt.Errorf("the stream manager's state is incomplete: %w", err)
 	}
+	if err := s.CheckKeys(); err != nil {
+		return nil, err
+	}
 	m := newManager(s.service.config, s.meta)
 	config := mirror.Config{
 		Endpoint: m.endpoint, Log: m.log, Nodes: m.tracker.mirrorNodes, Members: m.tracker.members, ShutOut: m.shutOut, GivenUp: m.tracker.givenUp, Off: s.service.config.NoMirror,
@@ -68,6 +71,7 @@ func (s *Standby) Lead(term coordinator.Term) (*Manager, error) {
 		}
 	}
 	m.converter.setDefaultPolicy()
+	m.keys.encryptIfNew()
 	m.log.Info("the stream manager is in office",
 		"term", term.Epoch(), "nodes", len(m.meta.nodes), "sets", len(m.meta.sets), "extents", len(m.meta.extents))
 	s.service.leaderState.Occupy(term, m)
@@ -116,6 +120,8 @@ func (s *Standby) put(recordType string, number uint64, value []byte) (err error
 		return fmt.Errorf("it has format %d, and this version knows only %d", format, recordFormat)
 	}
 	switch recordType {
+	case keysRecord:
+		s.meta.keys.Read(&r)
 	case nodeRecord:
 		s.putNode(number, &r)
 	case tenureRecord:

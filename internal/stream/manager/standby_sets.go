@@ -87,7 +87,9 @@ func (s *Standby) putExtent(id stream.ExtentID, r *wire.Reader, coded bool) (err
 			numbers = nil
 		}
 	}
-	e.read(r, numbers)
+	if err := e.read(r, numbers, &s.meta.keys); err != nil {
+		return err
+	}
 	for slot, number := range numbers {
 		e.nodes[slot] = s.nodes[number]
 		if e.nodes[slot] == nil {

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/format"
+	"strake/internal/local"
+	"strake/internal/node"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// masterKeyTimeout outlasts a coordinator's wait for the command that fetches its keys.
+const masterKeyTimeout = 40 * time.Second
+
+func encryptionCommand() *cobra.Command {
+	on := &cobra.Command{Use: "on", Short: "Encrypt a cluster that is not, and all that it holds, while it serves", Args: cobra.NoArgs}
+	rotate := &cobra.Command{Use: "rotate", Short: "Replace the master key, and give new extents a new data key", Args: cobra.NoArgs}
+	rotate.Long = rotate.Short + `.
+
+If the coordinators have been given a key that is newer than the one in use, it takes that. Otherwise it adds
+one to DIR/` + node.MasterKeyFile + `. If the coordinators run elsewhere, copy that file to them, and run it again.`
+	rewrite := &cobra.Command{Use: "rewrite", Short: "Write all data again that lacks the newest data key", Args: cobra.NoArgs}
+	status := &cobra.Command{Use: "status", Short: "Show the master key's ID, and how much data each key has", Args: cobra.NoArgs}
+	return group("encryption", "Encrypt what the cluster stores, and replace its keys",
+		onLeader(on, turnEncryptionOn), onLeader(rotate, rotateMasterKey), onLeader(rewrite, rewriteOutdated), onLeader(status, showEncryption))
+}
+
+func turnEncryptionOn(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	state, err := describeEncryption(cmd.Context(), client)
+	if err == nil && state.MasterKey == "" {
+		err = useNewMasterKey(cmd, client, "")
+	}
+	if err != nil {
+		return err
+	}
+	return rewriteOutdated(cmd, client, nil)
+}
+
+func rotateMasterKey(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	state, err := describeEncryption(cmd.Context(), client)
+	if err != nil {
+		return err
+	}
+	if state.MasterKey == "" {
+		return errNotEncrypted
+	}
+	if err := useNewMasterKey(cmd, client, state.MasterKey); err != nil {
+		return err
+	}
+	return showEncryption(cmd, client, nil)
+}
+
+var errNotEncrypted = errors.New("the cluster is not encrypted; strake encryption on does that")
+
+func describeEncryption(ctx context.Context, client *admin.Client) (stream.Encryption, error) {
+	if !client.Endpoint.Format().AtLeast(format.V9) {
+		return stream.Encryption{}, fmt.Errorf("the cluster is not encrypted, and that needs format %d; run strake upgrade finalize first", format.V9)
+	}
+	return stream.DescribeEncryption.Call(ctx, client.Leader, rpc.None{})
+}
+
+// useNewMasterKey changes nothing in the cluster until every coordinator has shown that it has the key.
+func useNewMasterKey(cmd *cobra.Command, client *admin.Client, inUse string) error {
+	ctx := cmd.Context()
+	held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, client.Leader, rpc.None{})
+	var id string
+	if err == nil && held[0] != inUse {
+		id = held[0]
+	} else if id, err = local.AddMasterKey(client.Cluster, inUse); err != nil {
+		return fmt.Errorf("the coordinators have no newer master key, and none can be made for them: %w", err)
+	} else {
+		tellToKeepMasterKey(cmd.ErrOrStderr(), client.Cluster.Dir)
+	}
+	var lacking []string
+	client.Coordinators(ctx) // For their memberships.
+	for _, member := range client.Membership.Current().Members {
+		held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, member.Peer(client.Endpoint), rpc.None{})
+		if err != nil {
+			lacking = append(lacking, fmt.Sprintf("%s (%v)", member.ID, err))
+		} else if !slices.Contains(held, id) {
+			lacking = append(lacking, member.ID)
+		}
+	}
+	if len(lacking) > 0 {
+		return fmt.Errorf("nothing has changed yet, since the master key %s is not on %s; copy %s to where each gets its key from, and run this again",
+			id, strings.Join(lacking, ", "), node.MasterKeyFile)
+	}
+	_, err = stream.UseMasterKey.Call(ctx, client.Leader, id)
+	if rpc.CodeOf(err) == rpc.Unknown {
+		return fmt.Errorf("%w; strake encryption status shows whether the master key is now %s", err, id)
+	}
+	return err
+}
+
+func tellToKeepMasterKey(w io.Writer, dir string) {
+	fmt.Fprintf(w, "KEEP A COPY of the master key, %s, away from the cluster. Without it, nothing on the cluster's disks can be read.\n", filepath.Join(dir, node.MasterKeyFile))
+}
+
+func rewriteOutdated(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	state, err := describeEncryption(cmd.Context(), client)
+	if err != nil {
+		return err
+	}
+	if state.MasterKey == "" {
+		return errNotEncrypted
+	}
+	stop := reportWhileWaiting(cmd, func(ctx context.Context) string {
+		state, _ := describeEncryption(ctx, client)
+		return fmt.Sprintf("%s in %d extents are left", size(state.PlainBytes+state.EarlierBytes), state.OutdatedExtents)
+	})
+	err = admin.RewriteOutdated(cmd.Context(), client)
+	stop()
+	if err != nil {
+		return fmt.Errorf("%w; strake encryption rewrite goes on from there", err)
+	}
+	return showEncryption(cmd, client, nil)
+}
+
+func showEncryption(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	e, err := describeEncryption(cmd.Context(), client)
+	if err != nil {
+		return err
+	}
+	return show(cmd, e, func(w io.Writer) {
+		if e.MasterKey == "" {
+			fmt.Fprintln(w, "Encryption is off.")
+			return
+		}
+		fmt.Fprintf(w, "Encryption is on, with the master key %s.\n\n", e.MasterKey)
+		fmt.Fprintf(w, "Under data key %d:\t%s\nUnder earlier keys:\t%s\nNot encrypted:\t%s\n", e.DataKey, size(e.CurrentBytes), size(e.EarlierBytes), size(e.PlainBytes))
+		if e.PlainExtents > 0 {
+			fmt.Fprintf(w, "\n%d extents are not encrypted until strake encryption rewrite has run.\n", e.PlainExtents)
+		}
+	})
+}

@@ -1,0 +1,80 @@
+// Package secret fetches the secrets that a configuration names: from a file, or from a command's output.
+package secret
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"strake/internal/disk"
+)
+
+const (
+	filePrefix, commandPrefix = "file:", "command:"
+
+	commandTimeout = 30 * time.Second
+)
+
+// Source is "file:PATH", or "command:PROGRAM ARGUMENT...", or else the secret itself.
+// A command's words are divided at spaces, and no shell reads them.
+type Source string
+
+// File names the file at path.
+func File(path string) Source { return Source(filePrefix + path) }
+
+// IsInline reports whether the source is the secret itself.
+func (s Source) IsInline() bool {
+	return !strings.HasPrefix(string(s), filePrefix) && !strings.HasPrefix(string(s), commandPrefix)
+}
+
+// Fetch returns the secret, without the spaces around it. Relative paths start from dir, in which a command also runs.
+// No error holds any part of the secret.
+func (s Source) Fetch(dir string) (string, error) {
+	if s.IsInline() {
+		return string(s), nil
+	}
+	text, err := s.read(dir)
+	if err != nil {
+		return "", err
+	}
+	text = bytes.TrimSpace(text)
+	if len(text) == 0 {
+		return "", fmt.Errorf("%s is empty", s)
+	}
+	return string(text), nil
+}
+
+func (s Source) read(dir string) ([]byte, error) {
+	path, isFile := strings.CutPrefix(string(s), filePrefix)
+	if !isFile {
+		return run(dir, strings.Fields(strings.TrimPrefix(string(s), commandPrefix)))
+	}
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(dir, path)
+	}
+	return disk.ReadText(path)
+}
+
+func run(dir string, words []string) ([]byte, error) {
+	if len(words) == 0 {
+		return nil, errors.New("no program follows " + commandPrefix)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
+	command.Dir, command.WaitDelay = dir, time.Second
+	output, err := command.Output()
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("%s gave no answer in %v", words[0], commandTimeout)
+	}
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		complaint, _, _ := bytes.Cut(bytes.TrimSpace(exit.Stderr), []byte("\n"))
+		return nil, fmt.Errorf("%s failed with %w: %.200s", words[0], err, complaint)
+	}
+	return output, err
+}

@@ -1,0 +1,96 @@
+package manager
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"strake/internal/coordinator"
+	"strake/internal/format"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/stream/keyring"
+)
+
+// keyKeeper looks after the data keys. They are a record like any other, so the mirror has each before any extent that needs it.
+// A Standby that cannot open them does not lead, so a wrong master key changes nothing.
+type keyKeeper struct {
+	*leadership
+	meta    *metadata
+	masters *keyring.Masters
+}
+
+// CheckKeys fails if this coordinator's master keys do not open the cluster's data keys.
+func (s *Standby) CheckKeys() error {
+	err := s.meta.keys.Open(s.service.config.MasterKeys)
+	if err != nil {
+		s.service.config.Log.Error("this coordinator cannot lead", "error", err)
+	}
+	return err
+}
+
+func (s *Service) listMasterKeys(context.Context, rpc.None) ([]string, error) {
+	masters, err := s.config.MasterKeys.Reload()
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	return keyring.IDs(masters), nil
+}
+
+// encryptIfNew begins the first term of a cluster whose coordinators have a master key. Any other cluster waits to be told.
+func (k *keyKeeper) encryptIfNew() {
+	isNew := len(k.meta.nodes)+len(k.meta.sets) == 0 && k.meta.keys.Newest() == nil
+	if held := k.masters.Held(); isNew && len(held) > 0 && k.endpoint.Format().AtLeast(format.V9) {
+		k.rotate(held[0])
+	}
+}
+
+func (k *keyKeeper) useMasterKey(ctx context.Context, id string) (rpc.None, error) {
+	if !k.endpoint.Format().AtLeast(format.V9) {
+		return rpc.None{}, rpc.Errorf(rpc.Invalid, "encryption needs format %d; run strake upgrade finalize first", format.V9)
+	}
+	master, err := k.masters.Find(id)
+	if err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	return rpc.None{}, k.decide(ctx, func() error {
+		if k.meta.keys.Master() != id {
+			k.rotate(master)
+			k.announce("the master key is now %s, and new extents have data key %d", id, k.meta.keys.Newest().Number())
+		}
+		return nil
+	})
+}
+
+func (k *keyKeeper) rotate(master keyring.Master) {
+	k.meta.keys.Rotate(master)
+	k.term.Submit(coordinator.Op{Key: recordKey(keysRecord, uint64(0)), Value: k.meta.keys.AppendTo(newRecord())})
+}
+
+func (k *keyKeeper) describe(ctx context.Context, _ rpc.None) (d stream.Encryption, err error) {
+	err = k.consult(ctx, func() error {
+		newest := k.meta.keys.Newest()
+		d.MasterKey, d.DataKey, d.PlainExtents = k.meta.keys.Master(), newest.Number(), k.meta.plainExtents
+		isOutdated := func(e *extent) bool { return e.key != newest }
+		for _, e := range k.meta.extents {
+			switch {
+			case e.key == nil:
+				d.PlainBytes += e.length
+			case isOutdated(e):
+				d.EarlierBytes += e.length
+			default:
+				d.CurrentBytes += e.length
+			}
+			if isOutdated(e) {
+				d.OutdatedExtents++
+			}
+		}
+		for _, id := range slices.Sorted(maps.Keys(k.meta.sets)) {
+			if d.OutdatedExtents > 0 && slices.ContainsFunc(k.meta.sets[id].extents, isOutdated) {
+				d.OutdatedSets = append(d.OutdatedSets, id)
+			}
+		}
+		return nil
+	})
+	return d, err
+}

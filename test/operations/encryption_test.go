@@ -1,0 +1,172 @@
+package operations_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"strake/internal/admin"
+	"strake/internal/node"
+	"strake/internal/stream"
+	"strake/internal/stream/keyring"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+func encryption(c *cluster.Cluster, command string) (state stream.Encryption) {
+	c.JSON(&state, "encryption", command)
+	return state
+}
+
+func collectAll(c *cluster.Cluster) {
+	for _, r := range c.Status().Ranges {
+		c.JSON(nil, "range", "collect", r.ID)
+	}
+}
+
+func masterKeyOf(c *cluster.Cluster, id string) string {
+	return filepath.Join(c.Dir, id, node.MasterKeyFile)
+}
+
+func writeMasterKey(t *testing.T, c *cluster.Cluster, text string, ids ...string) {
+	for _, id := range ids {
+		must.Succeed(t, os.WriteFile(masterKeyOf(c, id), []byte(text), 0o600))
+	}
+}
+
+func TestNoDiskHoldsPlaintextAfterARepairARebuildOrARestoreUnderAnotherKey(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c", "d")
+	markers := c.PlantMarkers()
+	if !markers.SaidToBeEncrypted(c) {
+		t.Error("a cluster that is ready does not say that it encrypts")
+	}
+	markers.ExpectHidden(c)
+	c.JSON(nil, "balancer", "off")
+	collectAll(c)
+	c.JSON(nil, "node", "remove", "dn1")
+	c.Reload()
+	markers.ExpectHidden(c)
+
+	coordinators := c.IDs(admin.Coordinator)
+	c.Wipe(coordinators...)
+	c.StartNodes(coordinators...)
+	c.Await("the rebuild", func() error { _, err := c.Run("coordinator", "rebuild"); return err })
+	c.Reload()
+	c.AwaitHealthy()
+	markers.ExpectHidden(c)
+
+	place := t.TempDir()
+	c.JSON(nil, "backup", "create", "--to", place)
+	lost := encryption(c, "status").MasterKey
+	c.Kill(c.IDs("")...)
+	restored := start(t, "a", "b", "c")
+	restored.JSON(nil, "backup", "restore", "--from", place)
+	markers.ExpectHidden(restored)
+	if encryption(restored, "status").MasterKey == lost {
+		t.Error("two clusters have one master key")
+	}
+}
+
+func TestAWrongOrMissingMasterKeyIsNamedAndHarmsNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	markers, coordinators := c.PlantMarkers(), c.IDs(admin.Coordinator)
+	right, needed := string(must.Get(os.ReadFile(masterKeyOf(c, "c1")))), "wrong master key: the cluster needs "+encryption(c, "status").MasterKey
+	awaitComplaints := func(count int) {
+		c.Await("the coordinators to name the key", func() error {
+			if said, err := c.Run("coordinator", "list"); strings.Count(said, needed) != count {
+				return fmt.Errorf("%s, %v", said, err)
+			}
+			return nil
+		})
+	}
+	c.Kill("c1")
+	must.Succeed(t, os.Remove(masterKeyOf(c, "c1")))
+	c.ExpectRefusalToStart("c1", "cannot get the master key")
+	writeMasterKey(t, c, "not a key", "c1")
+	c.ExpectRefusalToStart("c1", "line 1 is not 32 bytes in Base64")
+	writeMasterKey(t, c, keyring.NewMasterText(), "c1")
+	c.StartNodes("c1")
+	awaitComplaints(1)
+	markers.ReadBack(c)
+
+	c.Kill(c.IDs("")...)
+	writeMasterKey(t, c, keyring.NewMasterText(), coordinators...)
+	c.StartNodes(c.IDs("")...)
+	awaitComplaints(len(coordinators))
+	wantRefusal(t, c, needed, "status")
+
+	writeMasterKey(t, c, right, coordinators...) // None is restarted.
+	awaitHealthy(c)
+	markers.ExpectHidden(c)
+	c.AwaitVerified()
+}
+
+func TestTheMasterKeyIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	markers, l, first := c.PlantMarkers(), startLoad(t, c, "an1", "bn1"), encryption(c, "status")
+	spread(t, c, l)
+
+	// One coordinator's folder is on another machine, as far as the command can tell.
+	elsewhere := filepath.Join(t.TempDir(), "key")
+	must.Succeed(t, os.Rename(masterKeyOf(c, "c3"), elsewhere))
+	c.EditConfig("c3", "file:master.key", "command:cat "+elsewhere)
+	c.Restart("c3")
+	awaitHealthy(c)
+	wantRefusal(t, c, "is not on c3;", "encryption", "rotate")
+	if encryption(c, "status").MasterKey != first.MasterKey {
+		t.Fatal("a rotation that was refused has changed the key")
+	}
+	both := must.Get(os.ReadFile(filepath.Join(c.Dir, node.MasterKeyFile)))
+	must.Succeed(t, os.WriteFile(elsewhere, both, 0o600))
+	keys := strings.Fields(string(both))
+	if second := encryption(c, "rotate"); len(keys) != 2 || second.MasterKey != keyring.Holding(keys[0]).Held()[0].ID || second.DataKey != first.DataKey+1 {
+		t.Fatalf("after %+v comes %+v, with %d keys in the file", first, second, len(keys))
+	}
+	l.awaitRounds(c)
+	if state := encryption(c, "rewrite"); state.OutdatedExtents+state.EarlierBytes != 0 || state.CurrentBytes == 0 {
+		t.Errorf("a rewrite leaves %+v", state)
+	}
+	l.finish(c)
+
+	c.Kill(c.IDs("")...)
+	writeMasterKey(t, c, keys[0], "c1", "c2")
+	must.Succeed(t, os.WriteFile(elsewhere, []byte(keys[0]), 0o600))
+	c.StartNodes(c.IDs("")...)
+	awaitHealthy(c)
+	markers.ExpectHidden(c)
+}
+
+func TestAClusterIsEncryptedWhileItServes(t *testing.T) {
+	t.Parallel()
+	c := cluster.Init(t, []string{"a", "b", "c"}, "--no-encryption")
+	c.StartNodes(c.IDs("")...)
+	awaitHealthy(c)
+	old, l := c.PlantMarkers(), startLoad(t, c, "an1", "bn1")
+	spread(t, c, l)
+	for _, kind := range []string{"tiny", "small", "large", "row", "message", "metadata", "the bytes of the key " + c.Key} {
+		if found := old.FindOnDisks(c); !slices.Contains(found, kind) || old.SaidToBeEncrypted(c) {
+			t.Fatalf("without encryption the search must find %s, and finds %q", kind, found)
+		}
+	}
+	wantRefusal(t, c, "not encrypted", "encryption", "rotate")
+	if state := encryption(c, "on"); state.MasterKey == "" || state.PlainExtents != 0 {
+		t.Fatalf("it leaves %+v", state)
+	}
+	if again := encryption(c, "on"); again.DataKey != 1 {
+		t.Errorf("a second run leaves %+v", again)
+	}
+	l.finish(c)
+	c.Await("the plain replicas to be deleted", func() error {
+		if found := old.FindOnDisks(c, "/journal/"); len(found) > 0 {
+			return fmt.Errorf("%q", found)
+		}
+		return nil
+	})
+	old.ExpectHidden(c, "/journal/")
+}
