@@ -62,7 +62,7 @@ func (s Source) read(dir string) ([]byte, error) {
 
 func run(dir string, words []string) ([]byte, error) {
 	if len(words) == 0 {
-		return nil, errors.New("no program follows " + commandPrefix)
+		return nil, errors.New("no program follows \"command:\" in its setting")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()

@@ -60,7 +60,7 @@ func makeSample(t *testing.T, path string, rounds int) {
 	}
 	c.KillAll()
 	// What remains of the layout says nothing of the machine that made it.
-	layout := admin.Cluster{Account: c.Account, Key: c.Key, ID: c.ID, Coordinators: c.Coordinators}
+	layout := admin.Cluster{Account: c.Account, Key: c.Key, ID: c.ID, Encrypted: true, Coordinators: c.Coordinators}
 	must.Succeed(t, os.WriteFile(filepath.Join(c.Dir, admin.LayoutFile), layout.Encode(), 0o600))
 	must.Succeed(t, filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && slices.Contains([]string{admin.ClusterFile, "node.toml", "known.json", "pid", "up.pid", "log", "up.log"}, entry.Name()) {

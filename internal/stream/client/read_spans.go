@@ -34,11 +34,11 @@ func (c *Client) readRun(ctx context.Context, spans []stream.Span, payloads [][]
 	}
 	if n > 1 {
 		request := stream.ReadRequest{Extent: first.Extent, Offset: first.Offset, Length: spans[n-1].End() - first.Offset, Class: classOf(ctx)}
-		err = c.readStored(ctx, transfer, request, func(stored []byte) (err error) {
-			defer buffer.Put(stored)
+		err = c.readStored(ctx, transfer, request, func(stored stream.BlockReader) (err error) {
+			defer buffer.Put(stored.Rest)
 			for i := 0; i < n && err == nil; i++ {
-				span := spans[i]
-				blocks := stream.BlockReader{Rest: stored[min(span.Offset-first.Offset, int64(len(stored))):], At: stream.Position{Extent: span.Extent, Offset: span.Offset}}
+				span, blocks := spans[i], stored
+				blocks.Rest, blocks.At.Offset = stored.Rest[min(span.Offset-first.Offset, int64(len(stored.Rest))):], span.Offset
 				payloads[i], err = blocks.AppendPayload(make([]byte, 0, span.Length), 0, int(span.Length))
 			}
 			return err
