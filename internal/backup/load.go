@@ -114,12 +114,7 @@ func (w *Worker) loadRows(ctx context.Context, request loadRequest) (reply loadR
 		return reply, ofPlace(err)
 	}
 	l.until = time.Now().Add(max(loadSlice, slicePerSurvey*time.Since(began)))
-	rest := request.Range.Bounds.Intersect(keys.Interval{Start: request.Start})
-	for _, m := range request.Mappings {
-		if within := rest.Intersect(keys.Prefixed(m.From)); !within.Empty() && err == nil && l.reply.Next == nil {
-			err = l.load(ctx, m, within)
-		}
-	}
+	err = l.load(ctx, request.Mappings, request.Range.Bounds.Intersect(keys.Interval{Start: request.Start}))
 	if err == nil {
 		err = l.endSlice(ctx)
 	}
@@ -146,37 +141,50 @@ func (l *loader) survey(ctx context.Context, request *loadRequest) error {
 	return err
 }
 
+// scan visits the rows that the mappings take from an interval, in one pass.
+func (l *loader) scan(ctx context.Context, mappings []mapping, within keys.Interval, visit func(m *mapping, key []byte, row partition.Row) error) error {
+	var taking []*mapping
+	var intervals []keys.Interval
+	for i := range mappings {
+		if part := within.Intersect(keys.Prefixed(mappings[i].From)); !part.Empty() {
+			taking, intervals = append(taking, &mappings[i]), append(intervals, part)
+		}
+	}
+	var current *mapping
+	translate := migrate.Rows(func(key []byte, row partition.Row) error { return visit(current, key, row) })
+	return l.snapshot.ScanEach(ctx, intervals, func(i int, key []byte, row partition.Row) error {
+		current = taking[i]
+		return translate(key, row)
+	})
+}
+
+func (m *mapping) appendRenamed(dst, key []byte) []byte {
+	return append(append(dst, m.To...), key[len(m.From):]...)
+}
+
 // eachBlobRow visits them under their new keys, and notes the findings.
 func (l *loader) eachBlobRow(ctx context.Context, request *loadRequest, visit func(key []byte, row partition.Row)) error {
 	var gaps blob.Gaps
-	for _, m := range request.Mappings {
-		if !m.Blobs {
-			continue
+	var renamed []byte
+	containers := slices.DeleteFunc(slices.Clone(request.Mappings), func(m mapping) bool { return !m.Blobs })
+	return l.scan(ctx, containers, request.Range.Bounds, func(m *mapping, key []byte, row partition.Row) error {
+		if partition.IsEntryKey(key) {
+			return nil
 		}
-		renamed := slices.Clone(m.To)
-		err := l.snapshot.Scan(ctx, request.Range.Bounds.Intersect(keys.Prefixed(m.From)), migrate.Rows(func(key []byte, row partition.Row) error {
-			if partition.IsEntryKey(key) {
-				return nil
-			}
-			if blob.NeedsGuard(key, row) {
-				l.reply.Findings.addGuarded(string(m.From))
-			}
-			if len(gaps.In(key, row)) > 0 {
-				l.noteHollow(key)
-			}
-			row, err := l.salvage(key, row)
-			if l.usage.FirstBlob == nil && len(row.Spans) > 0 {
-				l.usage.FirstBlob = bytes.Clone(keys.Boundary(key))
-			}
-			renamed = append(renamed[:len(m.To)], key[len(m.From):]...)
-			visit(renamed, row)
-			return err
-		}))
-		if err != nil {
-			return err
+		if blob.NeedsGuard(key, row) {
+			l.reply.Findings.addGuarded(string(m.From))
 		}
-	}
-	return nil
+		if len(gaps.In(key, row)) > 0 {
+			l.noteHollow(key)
+		}
+		row, err := l.salvage(key, row)
+		if l.usage.FirstBlob == nil && len(row.Spans) > 0 {
+			l.usage.FirstBlob = bytes.Clone(keys.Boundary(key))
+		}
+		renamed = m.appendRenamed(renamed[:0], key)
+		visit(renamed, row)
+		return err
+	})
 }
 
 func (l *loader) endSlice(ctx context.Context) error {
@@ -211,33 +219,67 @@ type loader struct {
 	reply    loadReply
 }
 
-// executorFor keeps a load that has stalled out of a table or a container that a link has put in the place of its own.
-func (l *loader) executorFor(m mapping) partition.Executor {
-	if m.Staging == (catalog.Staging{}) {
-		return l.Executor
-	}
-	service := catalog.Tables
-	if m.Blobs {
-		service = catalog.Containers
-	}
-	return catalog.New(service, l.Executor).Filling(m.Staging)
+// maxNamesPerWriter bounds how many are looked up again when their catalog changes.
+const maxNamesPerWriter = 1024
+
+// sharedWriter writes the rows of neighbouring mappings, so that a batch may span names.
+type sharedWriter struct {
+	*ingest.Writer
+	filling *catalog.Filling // It keeps a load that has stalled out of a name that a link has put in the place of its own. Nil if they are not staged.
+	last    *mapping
+	names   int
 }
 
-func (l *loader) newWriter(m mapping) *ingest.Writer {
-	out := ingest.NewWriter(l.executorFor(m), l.scope, l.files.readSpan)
+func (l *loader) newWriter(m *mapping) *sharedWriter {
+	out, executor := new(sharedWriter), l.Executor
+	if l.weigh {
+		out.Writer = ingest.NewWriter(scales{&l.reply.BlobBytes}, l.scope, func(context.Context, []byte, stream.Span) error { return nil })
+		return out
+	}
+	if m.Staging != (catalog.Staging{}) {
+		service := catalog.Tables
+		if m.Blobs {
+			service = catalog.Containers
+		}
+		out.filling = catalog.New(service, l.Executor).Filling()
+		executor = out.filling
+	}
+	out.Writer = ingest.NewWriter(executor, l.scope, l.files.readSpan)
 	out.Share(l.shared)
 	out.DrawFrom(l.pools)
 	return out
 }
 
-// load stops only between partition keys, since the rows of one may share spans.
-func (l *loader) load(ctx context.Context, m mapping, within keys.Interval) error {
-	out := l.newWriter(m)
-	if l.weigh {
-		out = ingest.NewWriter(scales{&l.reply.BlobBytes}, l.scope, func(context.Context, []byte, stream.Span) error { return nil })
+// canTake reports whether a mapping's rows have the same catalog as the earlier ones, and follow them.
+func (w *sharedWriter) canTake(m *mapping) bool {
+	return m.Staging.Account == w.last.Staging.Account && m.Blobs == w.last.Blobs && bytes.Compare(m.To, w.last.To) > 0 && w.names < maxNamesPerWriter
+}
+
+// writerFor closes the present writer, which may be nil, unless that can go on with a mapping.
+func (l *loader) writerFor(ctx context.Context, m *mapping, out *sharedWriter) (*sharedWriter, error) {
+	switch {
+	case out == nil:
+		out = l.newWriter(m)
+	case out.last == m:
+		return out, nil
+	case !out.canTake(m):
+		if err := out.Close(ctx); err != nil {
+			return nil, err
+		}
+		out = l.newWriter(m)
 	}
-	renamed := slices.Clone(m.To)
-	err := l.snapshot.Scan(ctx, within, migrate.Rows(func(key []byte, row partition.Row) error {
+	out.last, out.names = m, out.names+1
+	if out.filling != nil {
+		out.filling.Add(m.Staging)
+	}
+	return out, nil
+}
+
+// load stops only between partition keys, since the rows of one may share spans.
+func (l *loader) load(ctx context.Context, mappings []mapping, within keys.Interval) error {
+	var out *sharedWriter
+	var renamed []byte
+	err := l.scan(ctx, mappings, within, func(m *mapping, key []byte, row partition.Row) error {
 		key = events.AsEntry(key)
 		if partition.IsEntryKey(key) && (!l.events || !slices.Contains(events.Channels(), partition.Entry{Key: key}.Channel())) {
 			return nil
@@ -261,18 +303,23 @@ func (l *loader) load(ctx context.Context, m mapping, within keys.Interval) erro
 		for _, span := range row.Spans {
 			l.reply.Bytes += span.Length
 		}
-		renamed = append(renamed[:len(m.To)], key[len(m.From):]...)
+		renamed = m.appendRenamed(renamed[:0], key)
 		if l.weigh { // What is shared is counted once, at the end.
 			row.Spans = slices.DeleteFunc(row.Spans, l.shared.Covers)
 		}
 		shiftedKey, row, err := object.ShiftTimers(renamed, row, l.shift+m.ExtraShift)
+		if err == nil {
+			out, err = l.writerFor(ctx, m, out)
+		}
 		if err != nil {
 			return err
 		}
 		return out.Add(ctx, shiftedKey, row)
-	}))
+	})
 	if err != nil && !errors.Is(err, errSliceOver) {
 		return err
+	} else if out == nil {
+		return nil
 	}
 	return out.Close(ctx)
 }

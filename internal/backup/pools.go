@@ -146,7 +146,10 @@ func (w *Worker) fillPool(ctx context.Context, request poolRequest) (rpc.None, e
 		}
 		maps.Copy(all.files.byID, l.files.byID)
 	}
-	out := all.newWriter(request.In)
+	out, err := all.writerFor(ctx, &request.In, nil)
+	if err != nil {
+		return rpc.None{}, err
+	}
 	if err = out.Fill(ctx, survey.Shared()); err == nil {
 		err = out.Close(ctx)
 	}

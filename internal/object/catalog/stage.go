@@ -3,8 +3,11 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -87,31 +90,53 @@ func runFindStaged(tx partition.Tx, request partition.Request) ([]byte, error) {
 	return wire.AppendBool(nil, false), rows.Err()
 }
 
-// Filling returns an executor whose commands are applied only while no client can use the staged generation's keys. Whatever
-// discards them, or brings them from another site, first raises the minimum version. It is for one goroutine.
-func (c *Catalog) Filling(s Staging) partition.Executor { return &filling{catalog: c, staging: s} }
-
-type filling struct {
-	catalog *Catalog
-	staging Staging
-	version uint64 // Zero until it has been looked up.
+// Filling is an executor whose commands are applied only while no client can use the keys of any of some staged generations, all of
+// one account. Whatever discards them, or brings them from another site, first raises the minimum version. It is for one goroutine.
+type Filling struct {
+	catalog  *Catalog
+	stagings []Staging
+	versions []uint64 // At which each of the first stagings was found.
 }
 
-func (f *filling) Execute(ctx context.Context, command *partition.Command, request partition.Request) (reply []byte, err error) {
+// Filling returns one that must be given a staging before it is used.
+func (c *Catalog) Filling() *Filling { return &Filling{catalog: c} }
+
+// Add makes later commands depend on one more generation.
+func (f *Filling) Add(s Staging) { f.stagings = append(f.stagings, s) }
+
+// Execute implements partition.Executor.
+func (f *Filling) Execute(ctx context.Context, command *partition.Command, request partition.Request) (reply []byte, err error) {
 	for range maxAttempts {
-		if f.version == 0 {
-			if _, f.version, err = f.catalog.FindStaged(ctx, f.staging); err != nil {
-				return nil, err
-			}
+		if err := f.lookUp(ctx); err != nil {
+			return nil, err
 		}
-		request.Credentials = []partition.Guard{{Scope: f.catalog.service.Scope(f.staging.Account), Version: f.version}}
+		request.Credentials = []partition.Guard{{Scope: f.catalog.service.Scope(f.stagings[0].Account), Version: slices.Min(f.versions)}}
 		reply, err = f.catalog.executor.Execute(ctx, command, request)
 		if _, stale := err.(partition.StaleCredential); !stale {
 			return reply, err
 		}
-		f.version = 0
+		f.versions = nil
 	}
 	return nil, errChurn
+}
+
+func (f *Filling) lookUp(ctx context.Context) error {
+	const atOnce = 16
+	var finding errgroup.Group
+	finding.SetLimit(atOnce)
+	unknown := f.stagings[len(f.versions):]
+	versions := make([]uint64, len(unknown))
+	for i, s := range unknown {
+		finding.Go(func() (err error) {
+			_, versions[i], err = f.catalog.FindStaged(ctx, s)
+			return err
+		})
+	}
+	if err := finding.Wait(); err != nil {
+		return err
+	}
+	f.versions = append(f.versions, versions...)
+	return nil
 }
 
 // Publish makes entry, whose Generation came from Stage, exist as it is given: live, or else

@@ -157,6 +157,37 @@ func (s SnapshotReader) Scan(ctx context.Context, within keys.Interval, visit fu
 	return s.scan(ctx, within, false, visit)
 }
 
+// ScanEach is Scan for disjoint intervals, in order, of which visit is told the index. It reads what neighbours share only once.
+func (s SnapshotReader) ScanEach(ctx context.Context, intervals []keys.Interval, visit func(i int, key []byte, row partition.Row) error) error {
+	const rowsPerSeek = 1024 // It costs less to pass over fewer.
+	if len(intervals) == 0 {
+		return nil
+	}
+	snapshot := s.tree.Durable(ctx)
+	defer snapshot.Release()
+	rows := snapshot.Sweep(keys.Interval{Start: intervals[0].Start, End: intervals[len(intervals)-1].End})
+	for i, passed := 0, 0; rows.Next(); {
+		for !intervals[i].EndsAfter(rows.Key()) {
+			i++
+		}
+		if !intervals[i].Contains(rows.Key()) {
+			passed++
+			if passed%rowsPerSeek == 0 {
+				rows.SkipTo(intervals[i].Start)
+			}
+			continue
+		}
+		row, err := parseRow(rows.Value())
+		if err == nil {
+			err = visit(i, rows.Key(), row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}
+
 // ScanFirsts is Scan, for only the first row of each partition key.
 func (s SnapshotReader) ScanFirsts(ctx context.Context, within keys.Interval, visit func(key []byte, row partition.Row) error) error {
 	return s.scan(ctx, within, true, visit)
