@@ -1,5 +1,5 @@
 // Package collector reclaims what a range's rows no longer need. It deletes expired rows, drops
-// the blob extents that no row refers to, and rewrites those that are mostly garbage.
+// the blob extents that no row refers to, and rewrites those that are mostly garbage, or tiny.
 //
 // It keeps no reference counts. Each collection scans the rows (liveness scan.go), while the range tells
 // it of the writes that the scan cannot see (watch.go). It then chooses extents (policy.go), and
@@ -16,6 +16,7 @@ package collector
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -211,7 +212,11 @@ func (c *Collector) rewrite(ctx context.Context, used []extentUse, written recen
 	}
 	wasteful := len(chooseWithin(used, math.MaxInt64)) > 0
 	c.wasteful.Store(wasteful)
-	if streams := c.config.Streams; wasteful && (streams.Full() || mayFill(used, sparse, streams.FreeCapacityBytes())) {
+	streams := c.config.Streams
+	if tiny := chooseTiny(used, c.config.Blobs.ExtentLimit()); !streams.Full() && !mayFill(used, tiny, streams.FreeCapacityBytes()) {
+		maps.Copy(sparse, tiny)
+	}
+	if wasteful && (streams.Full() || mayFill(used, sparse, streams.FreeCapacityBytes())) {
 		c.Touch() // Whatever it gets, there is likely to be more to do.
 		err = c.config.Set.UseReserve(leastGrant(used), func(bytes int64) error { return empty(chooseWithin(used, bytes), true) })
 	} else {

@@ -25,6 +25,11 @@ const (
 	// always waste what the range has written in about the last latestSpan.
 	latestSpan = 3 * time.Second
 
+	// Each move of a range ends its extents, and every extent costs the managers memory and time. So once there are
+	// manyTiny that have under 1/tinyDivisor of the size at which the range would end one, they are rewritten together.
+	manyTiny, tinyDivisor = 16, 16
+	maxTinyBytes          = 8 << 20 // Below the size of a young range's extents, which are not to be rewritten as it grows.
+
 	// maxEvacuationBytes bounds the live data that one collection copies.
 	maxEvacuationBytes = 2 << 30
 
@@ -105,6 +110,21 @@ func chooseSparse(used []extentUse, begun moves, written recentWrites) (sparse m
 		}
 	}
 	return sparse, len(spared) > 0 || isWasteful(waste, live)
+}
+
+// chooseTiny picks the extents that are far shorter than fullBytes, if there are many.
+func chooseTiny(used []extentUse, fullBytes int64) map[stream.ExtentID]bool {
+	tiny := map[stream.ExtentID]bool{}
+	var copied int64
+	for _, use := range used {
+		if use.length < min(fullBytes/tinyDivisor, maxTinyBytes) && copied < maxRoundBytes {
+			tiny[use.id], copied = true, copied+use.live
+		}
+	}
+	if len(tiny) < manyTiny {
+		return nil
+	}
+	return tiny
 }
 
 func isWasteful(wasteBytes, liveBytes int64) bool {

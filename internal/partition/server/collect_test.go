@@ -255,3 +255,22 @@ func TestTheCollectorMovesSmallBlobsAsFastAsClientsWriteThem(t *testing.T) {
 		}
 	})
 }
+
+func TestTinyExtentsAreJoinedOnce(t *testing.T) {
+	const blobs = 40
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		for i := range blobs {
+			b.putBlobs(r, i, i+1, numbered)
+			r.blobs.Roll() // As a move does.
+		}
+		time.Sleep(5 * time.Minute)
+		extents := map[stream.ExtentID]bool{}
+		for i := range blobs {
+			extents[b.expectBlob(r, i, numbered(i)).Extent] = true
+		}
+		if listed, copied := len(r.set.Extents(stream.Blobs)), b.server.Stats().CollectedBytes; len(extents) > 2 || listed > 8 || copied > blobs*5000 {
+			t.Errorf("%d blobs lie in %d of %d extents, and %d bytes were copied", blobs, len(extents), listed, copied)
+		}
+	})
+}

@@ -272,11 +272,7 @@ func (w *BlobWriter) allocate(ctx context.Context, request stream.AllocateReques
 	if err != nil {
 		return err
 	}
-	var held int64
-	for _, extent := range w.set.Extents(stream.Blobs) {
-		held += extent.Length
-	}
-	extent := &blobExtent{location: allocated, heldBytes: held}
+	extent := &blobExtent{location: allocated, heldBytes: w.heldBytes()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if staying := w.stayingLocked(); len(staying) >= maxOpenExtents {
@@ -287,6 +283,18 @@ func (w *BlobWriter) allocate(ctx context.Context, request stream.AllocateReques
 		w.leaveNeedlessLocked()
 	}
 	return nil
+}
+
+func (w *BlobWriter) heldBytes() (held int64) {
+	for _, extent := range w.set.Extents(stream.Blobs) {
+		held += extent.Length
+	}
+	return held
+}
+
+// ExtentLimit is the length at which it would end a new extent.
+func (w *BlobWriter) ExtentLimit() int64 {
+	return blobExtentLimit(w.heldBytes(), w.set.client.grantBytes.Load())
 }
 
 // Open returns how much has been written to each of the open extents.
