@@ -94,7 +94,7 @@ func (c *call) putBlockList() error {
 	if err != nil {
 		return err
 	}
-	receipt, err := c.ref.PutBlockList(c.r.Context(), choices, attributes, k)
+	receipt, err := blob.Renewing(c.ref, c.goOn).PutBlockList(c.r.Context(), choices, attributes, k)
 	sums.report(c.w)
 	c.w.SetBool("x-ms-request-server-encrypted", c.IsEncrypted())
 	return c.answer(http.StatusCreated, receipt, err)
@@ -114,7 +114,7 @@ func (c *call) getBlockList() error {
 	if c.in.invalid != nil {
 		return c.in.invalid
 	}
-	list, err := c.ref.BlockList(c.r.Context(), snapshot, which, k)
+	list, err := blob.Renewing(c.ref, c.goOn).BlockList(c.r.Context(), snapshot, which, k)
 	if err != nil {
 		return err
 	}

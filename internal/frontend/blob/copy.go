@@ -123,9 +123,15 @@ func (c *call) attemptCopy(copier *Copier) error {
 	if err := c.verifySource(content, &wishes.sums); err != nil {
 		return err
 	}
-	receipt, err := copier.Copy(c.r, c.Streams, c.ref, content.Pieces, func(to blob.Ref) (blob.Receipt, error) {
-		return to.Copy(c.r.Context(), p, content.Pieces, wishes.conditions)
-	})
+	var receipt blob.Receipt
+	if !content.InParts {
+		receipt, err = copier.Copy(c.r, c.Streams, c.ref, content.Pieces, func(to blob.Ref) (blob.Receipt, error) {
+			return to.Copy(c.r.Context(), p, content.Pieces, wishes.conditions)
+		})
+	}
+	if content.InParts || blob.NeedsSteps(c.ref, err) {
+		receipt, err = copyInParts(c, copier, s, content, p, wishes.conditions)
+	}
 	if err != nil {
 		return err
 	}
@@ -143,7 +149,13 @@ func answerCopy(c *call, p *blob.Properties, receipt blob.Receipt) error {
 
 // locate finds all of a copy's source, and fails with the codes that Copy Blob has.
 func (s source) locate(ctx context.Context) (*blob.Content, error) {
-	content, err := s.ref.Locate(ctx, s.snapshot, s.conditions)
+	locate := func(within blob.Range) (*blob.Content, error) {
+		return blob.LocatePart(ctx, s.ref, s.snapshot, within, s.conditions)
+	}
+	content, err := locate(blob.Range{})
+	if blob.NeedsSteps(s.ref, err) {
+		content, err = blob.Unlocated(blob.Range{}, locate)
+	}
 	switch {
 	case unmet(err) && s.conditions == blob.Conditions{IfTags: s.conditions.IfTags}:
 		return nil, err

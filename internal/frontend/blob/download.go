@@ -8,6 +8,7 @@ import (
 	"strake/internal/admission"
 	"strake/internal/buffer"
 	"strake/internal/frontend/httpd"
+	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -37,8 +38,10 @@ type download struct {
 	transfer     *httpd.Transfer // Nil if the request has reserved for all the windows.
 
 	// locate asks the owner where a part of the same content lies now. It is nil if that cannot be done.
-	locate func(blob.Range) (_ *blob.Content, release func())
+	locate func(blob.Range) (*blob.Content, error)
+	hold   func(*blob.Content) (release func())
 
+	unlocated blob.Parts // What follows unasked. The download breaks off if the blob changes before that has been found.
 	unasked   blob.Range
 	relocated blob.Range   // What was left when its extents were last found to be gone.
 	pieces    []blob.Piece // Those that overlap unasked.
@@ -75,20 +78,16 @@ func openForClient(c *call, content *blob.Content) *download {
 	d := newDownload(c, content)
 	c.r.TakeTurnsInRange(blob.RangeStart(c.ref))
 	d.transfer = c.r.BeginTransfer()
-	snapshot, modified, contexts := c.in.snapshot("snapshot"), content.Modified, c.r.ChunkContexts()
-	d.locate = func(rest blob.Range) (*blob.Content, func()) {
-		again, err := c.ref.Read(contexts(), snapshot, rest, blob.Conditions{})
-		if err != nil || again.Modified != modified || again.Range != rest {
-			return nil, nil
-		}
-		return again, c.Hold(again)
-	}
+	snapshot, contexts := c.in.snapshot("snapshot"), c.r.ChunkContexts()
+	d.hold, d.locate = c.Hold, readerOf(content, func(within blob.Range) (*blob.Content, error) {
+		return c.ref.Read(contexts(), snapshot, within, blob.Conditions{})
+	})
 	return d
 }
 
 // isSmall reports whether content is read within its request's own time limit. Each window of any other has a limit of its own.
 func isSmall(content *blob.Content) bool {
-	return content.Range.Len() <= windowBytes && len(content.Pieces) <= maxSmallPieces
+	return !content.InParts && content.Range.Len() <= windowBytes && len(content.Pieces) <= maxSmallPieces
 }
 
 func newDownload(c *call, content *blob.Content) *download {
@@ -98,10 +97,14 @@ func newDownload(c *call, content *blob.Content) *download {
 	if isSmall(content) { // Its owner has just confirmed the request's credentials.
 		return plainDownload(c.r.Context(), content, c.Streams.Read, c.Hold(content))
 	}
-	return &download{
+	d := &download{
 		read: c.Streams.Read, freshContext: c.r.FreshContext, progressed: c.r.CountAsArrival, recheck: c.Auth.GuardDownload(c.r, content.Range.Len()),
 		release: c.Hold(content), unasked: content.Range, pieces: content.Pieces,
 	}
+	if content.InParts {
+		d.unasked, d.unlocated.Left = blob.Range{}, content.Range
+	}
+	return d
 }
 
 // ReadFunc appends to dst the length bytes at offset in span.
@@ -204,7 +207,7 @@ func (d *download) fill() error {
 	d.memory.Release()
 	d.askAhead()
 	if len(d.asked) == 0 {
-		return io.EOF
+		return d.fillFromNextPart()
 	}
 	next := <-d.asked[0].result
 	if rpc.CodeOf(next.err) == rpc.NotFound && d.relocate() {
@@ -219,15 +222,39 @@ func (d *download) fill() error {
 	return d.recheck()
 }
 
+func (d *download) fillFromNextPart() error {
+	if d.unlocated.Left.Len() == 0 {
+		return io.EOF
+	} else if d.locate == nil {
+		return rest.Fail("BlobTooFragmented", "")
+	}
+	part, err := d.unlocated.Next(d.locate)
+	if err != nil {
+		return err
+	}
+	d.goOnWith(part)
+	return d.fill()
+}
+
+// goOnWith is for a download that has no window under way.
+func (d *download) goOnWith(content *blob.Content) {
+	release := d.hold(content)
+	d.release()
+	d.release, d.asked, d.unasked, d.pieces = release, nil, content.Range, content.Pieces
+	if content.Served() {
+		d.ready, d.unasked = content.Data, blob.Range{}
+	}
+}
+
 // relocate starts again at the first window that has been asked for, whose extent is gone. A hold lapses
 // if this process stalls for long, and the collector may then have moved the blob. It reports false if that is not so.
 func (d *download) relocate() bool {
-	rest := blob.Range{From: d.asked[0].from, To: d.unasked.To}
-	if d.locate == nil || rest == d.relocated {
+	left := blob.Range{From: d.asked[0].from, To: d.unasked.To}
+	if d.locate == nil || left == d.relocated {
 		return false
 	}
-	content, release := d.locate(rest)
-	if content == nil {
+	content, err := d.locate(left)
+	if err != nil {
 		return false
 	}
 	for i := range d.asked {
@@ -236,11 +263,8 @@ func (d *download) relocate() bool {
 		}
 		d.asked[i].memory.Release()
 	}
-	d.release()
-	d.release, d.asked, d.unasked, d.relocated, d.pieces = release, nil, rest, rest, content.Pieces
-	if content.Served() {
-		d.ready, d.unasked = content.Data, blob.Range{}
-	}
+	d.relocated = left
+	d.goOnWith(content)
 	return true
 }
 

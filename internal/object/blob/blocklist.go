@@ -40,21 +40,18 @@ func (a *putBlockListArgs) code(c *codec) {
 
 // PutBlockList makes the blob of the chosen blocks, and drops all others.
 func (r Ref) PutBlockList(ctx context.Context, choices []BlockChoice, attributes Attributes, k Conditions) (Receipt, error) {
-	return giving(r, attributes.Tags).write(ctx, putBlockListCommand, &putBlockListArgs{k, attributes, choices}, nil)
+	a := &putBlockListArgs{k, attributes, choices}
+	receipt, err := giving(r, attributes.Tags).write(ctx, putBlockListCommand, a, nil)
+	if NeedsSteps(r, err) {
+		return assembleInSteps(ctx, r, a, "")
+	}
+	return receipt, err
 }
 
 func putBlockList(b *rows, a *putBlockListArgs) (Receipt, error) {
-	old, err := b.overwritable(&a.Conditions, BlockBlob, &a.attributes.Tier)
+	old, s, err := admitBlockList(b, a)
 	if err != nil {
 		return Receipt{}, err
-	}
-	s, err := b.stages.stage()
-	if err != nil {
-		return Receipt{}, err
-	}
-	// A blob that has only uncommitted blocks was last modified when one of those was put.
-	if since := a.IfModifiedSince; old == nil && s.blocks > 0 && since.Set && !modifiedSince(s.modified, since) {
-		return Receipt{}, errCondition
 	}
 	committed, staged, err := b.blocks(old, s, Latest)
 	if err != nil {
@@ -66,6 +63,19 @@ func putBlockList(b *rows, a *putBlockListArgs) (Receipt, error) {
 	return b.commitBlocks(old, a, committed, staged)
 }
 
+// admitBlockList locks the blob, and returns what a list may replace.
+func admitBlockList(b *rows, a *putBlockListArgs) (old *head, s stage, err error) {
+	old, err = b.overwritable(&a.Conditions, BlockBlob, &a.attributes.Tier)
+	if err == nil {
+		s, err = b.stages.stage()
+	}
+	// A blob that has only uncommitted blocks was last modified when one of those was put.
+	if since := a.IfModifiedSince; err == nil && old == nil && s.blocks > 0 && since.Set && !modifiedSince(s.modified, since) {
+		err = errCondition
+	}
+	return old, s, err
+}
+
 func (b *rows) commitBlocks(old *head, a *putBlockListArgs, committed, staged []block) (Receipt, error) {
 	if err := b.reservePieces(min(len(a.choices)*max(longest(committed), longest(staged)), maxPieces)); err != nil {
 		return Receipt{}, err
@@ -74,10 +84,14 @@ func (b *rows) commitBlocks(old *head, a *putBlockListArgs, committed, staged []
 	if err != nil {
 		return Receipt{}, err
 	}
+	return replaceByBlocks(b, old, a.attributes, b.layouts.newLayout(pieces, b.now), sizeOf(pieces))
+}
+
+func replaceByBlocks(b *rows, old *head, attributes Attributes, l layout, size int64) (Receipt, error) {
 	b.creation = "PutBlockList"
-	p := Properties{Attributes: a.attributes, Type: BlockBlob, Size: sizeOf(pieces), Origin: Origin{Delivery: b.trailer.delivery}}
+	p := Properties{Attributes: attributes, Type: BlockBlob, Size: size, Origin: Origin{Delivery: b.trailer.delivery}}
 	p.MarkAsFile(false, b.tx.Format())
-	return b.replace(old, p, pieces)
+	return b.replaceWith(old, p, l)
 }
 
 func (b *rows) blocks(h *head, s stage, which BlockSource) (committed, staged []block, err error) {
@@ -85,7 +99,7 @@ func (b *rows) blocks(h *head, s stage, which BlockSource) (committed, staged []
 		committed, err = b.committedBlocks(h)
 	}
 	if err == nil && which&Uncommitted != 0 && s.blocks > 0 {
-		staged, err = b.stages.stagedBlocks(s)
+		staged, err = b.stages.stagedBlocks(s, maxPieces)
 	}
 	return committed, staged, err
 }
@@ -98,28 +112,42 @@ func longest(blocks []block) (pieces int) {
 	return pieces
 }
 
-// assemble lays the chosen blocks end to end. It refuses two that have one ID, since no later list could tell them apart.
+// assemble lays the chosen blocks end to end.
 func assemble(choices []BlockChoice, committed, staged []block) ([]Piece, error) {
-	committedByID, stagedByID := indexBlocks(committed), indexBlocks(staged)
 	pieces := make([]Piece, 0, len(choices))
+	err := choose(choices, committed, staged, func(chosen block, _ BlockSource) error {
+		if len(pieces)+len(chosen) > maxPieces {
+			return errTooFragmented
+		}
+		pieces = appendMoved(pieces, chosen, sizeOf(pieces))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return pieces, nil
+}
+
+// choose gives take the block that each choice names. It refuses two that have one ID, since no later list could tell them apart.
+func choose(choices []BlockChoice, committed, staged []block, take func(block, BlockSource) error) error {
+	committedByID, stagedByID := indexBlocks(committed), indexBlocks(staged)
 	taken := map[*Piece]bool{} // By a block's first piece.
 	for _, choice := range choices {
-		chosen, other := stagedByID[string(choice.ID)], committedByID[string(choice.ID)]
+		chosen, other, from := stagedByID[string(choice.ID)], committedByID[string(choice.ID)], Uncommitted
 		if choice.From == Committed || choice.From == Latest && chosen == nil {
-			chosen, other = other, chosen
+			chosen, other, from = other, chosen, Committed
 		}
 		if chosen != nil && other != nil {
 			taken[&chosen[0]] = true
 		}
-		switch {
-		case chosen == nil, other != nil && taken[&other[0]]:
-			return nil, errBlockList
-		case len(pieces)+len(chosen) > maxPieces:
-			return nil, errTooFragmented
+		if chosen == nil || other != nil && taken[&other[0]] {
+			return errBlockList
 		}
-		pieces = appendMoved(pieces, chosen, sizeOf(pieces))
+		if err := take(chosen, from); err != nil {
+			return err
+		}
 	}
-	return pieces, nil
+	return nil
 }
 
 // indexBlocks leaves out an ID that names two different blocks. Only a flush makes those, by adding one at the position that its ID names.
@@ -186,29 +214,38 @@ func (a *blockListArgs) code(c *codec) {
 
 // BlockList returns the blocks of a snapshot, or of the blob if that is zero.
 func (r Ref) BlockList(ctx context.Context, snapshot Ticks, which BlockSource, k Conditions) (l BlockList, err error) {
-	err = r.call(ctx, blockListCommand, &blockListArgs{target{k, snapshot}, which}, nil, &l)
+	a := blockListArgs{target{k, snapshot}, which}
+	err = r.call(ctx, blockListCommand, &a, nil, &l)
+	if NeedsSteps(r, err) {
+		return blockListInSteps(ctx, r, a)
+	}
 	return l, err
 }
 
-func blockList(b *rows, a *blockListArgs) (BlockList, error) {
-	h, err := b.findHead(a.snapshot)
-	var s stage
-	if err == nil && a.snapshot == 0 && (b.version == 0 || h != nil && h.Superseded == 0) {
+// listable returns what has the blocks of a target, if its conditions allow a read. The head is nil if there are only uncommitted ones.
+func listable(b *rows, t *target) (h *head, s stage, p *Properties, err error) {
+	h, err = b.findHead(t.snapshot)
+	if err == nil && t.snapshot == 0 && (b.version == 0 || h != nil && h.Superseded == 0) {
 		s, err = b.stages.leasedStage()
 	}
-	p := &Properties{Type: BlockBlob, Lease: s.lease}
+	p = &Properties{Type: BlockBlob, Lease: s.lease}
 	switch {
 	case err != nil:
-		return BlockList{}, err
+		return nil, s, nil, err
 	case h != nil:
 		p = &h.Properties
 	case s.blocks == 0:
-		return BlockList{}, errNotFound
+		return nil, s, nil, errNotFound
 	}
 	if p.Type != BlockBlob {
-		return BlockList{}, errWrongType
+		return nil, s, nil, errWrongType
 	}
-	if err := a.admitRead(p, b.run); err != nil {
+	return h, s, p, t.admitRead(p, b.run)
+}
+
+func blockList(b *rows, a *blockListArgs) (BlockList, error) {
+	h, s, p, err := listable(b, &a.target)
+	if err != nil {
 		return BlockList{}, err
 	}
 	committed, staged, err := b.blocks(h, s, a.which)

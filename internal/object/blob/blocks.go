@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -111,8 +112,8 @@ func (b *stages) saveStage(s stage) {
 	}
 }
 
-// stagedBlocks returns the uncommitted blocks in the order of their IDs.
-func (b *stages) stagedBlocks(s stage) ([]block, error) {
+// stagedBlocks returns the uncommitted blocks in the order of their IDs. It refuses more than limit pieces.
+func (b *stages) stagedBlocks(s stage, limit int) ([]block, error) {
 	var blocks []block
 	cursor := b.tx.Scan(b.blockKeys(s, nil))
 	for cursor.Next() {
@@ -120,14 +121,20 @@ func (b *stages) stagedBlocks(s stage) ([]block, error) {
 		if err == nil {
 			err = b.reservePieces(len(pieces))
 		}
-		if err != nil {
-			return nil, err
+		limit -= len(pieces)
+		if err != nil || limit < 0 {
+			return nil, cmp.Or(err, error(errTooFragmented))
 		}
-		if len(pieces) > 0 && len(pieces[0].blockID) > 0 { // A restore by release 0.8.0 or earlier dropped lost pieces. The block must be put again.
+		if block(pieces).isWhole() {
 			blocks = append(blocks, pieces)
 		}
 	}
 	return blocks, cursor.Err()
+}
+
+// isWhole reports whether an uncommitted block has its first piece, and no gap. A restore by release 0.8.0 or earlier dropped lost pieces. Such a block must be put again.
+func (k block) isWhole() bool {
+	return len(k) > 0 && len(k[0].blockID) > 0 && lengthOf(k) == sizeOf(k)-k[0].Offset
 }
 
 // committedBlocks returns the blocks of h, which may be nil.
@@ -139,13 +146,18 @@ func (b *rows) committedBlocks(h *head) ([]block, error) {
 	if err == nil && reached < h.Size {
 		return nil, errTooFragmented
 	}
-	blocks := blocksOf(withGapsAsLost(pieces, 0, h.Size))
+	return namedBlocksOf(withGapsAsLost(pieces, 0, h.Size), h.born), err
+}
+
+// namedBlocksOf is blocksOf, with the IDs by which clients know the blocks.
+func namedBlocksOf(pieces []Piece, born Ticks) []block {
+	blocks := blocksOf(pieces)
 	for _, k := range blocks {
 		if first := &k[0]; k.hasUnknownEnd() && !bytes.HasPrefix(first.blockID, []byte(standInPrefix)) {
-			first.blockID, first.sum = fmt.Appendf(nil, "%s%016x-%016x", standInPrefix, int64(h.born), first.Offset), 0
+			first.blockID, first.sum = fmt.Appendf(nil, "%s%016x-%016x", standInPrefix, int64(born), first.Offset), 0
 		}
 	}
-	return blocks, err
+	return blocks
 }
 
 // standInPrefix begins the ID of a block that has an unknown end. Under its own ID, a list could take it for more or less than its client had put.

@@ -16,7 +16,7 @@ func Commands() []*partition.Command {
 		statCommand, readCommand, listCommand,
 		putCommand, uploadCommand, abandonCommand, deleteCommand, deleteIdleCommand, advanceSweepCommand, undeleteCommand, purgeCommand,
 		reviseCommand, setMetadataCommand, setTagsCommand, setTierCommand, leaseCommand,
-		putBlockCommand, putBlockListCommand, blockListCommand,
+		putBlockCommand, putBlockListCommand, blockListCommand, outlineCommand, assembleCommand, commitAssemblyCommand,
 		appendCommand, sealCommand, planPackCommand, packCommand,
 		appendToFileCommand, flushCommand, describeCommand, deletableCommand, notePartialCommand, isPartialCommand,
 		putPagesCommand, pageRangesCommand,
@@ -87,6 +87,7 @@ type Ref struct {
 
 	formerLockID string
 	neverWaits   bool
+	renew        func() (context.Context, error) // See Renewing.
 }
 
 // addressing is what a Ref adds to every command, ahead of its own arguments.

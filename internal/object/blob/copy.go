@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 )
 
@@ -39,11 +40,14 @@ func takeSnapshot(b *rows, a *Conditions, edit func(taken *Properties)) (Receipt
 	if err := cmp.Or(h.Lease.admit(a.LeaseID, false, onBlob, b.run), b.admitChange(h, duplicating)); err != nil {
 		return Receipt{}, err
 	}
-	pieces, err := b.layouts.pieces(h, 0, h.Size)
-	if err != nil {
+	taken := &head{Properties: h.Properties, layout: h.layout, key: b.key(snapshotRow, int64(b.now))}
+	if h.Type == BlockBlob && h.tailFrom > 0 && b.tx.Format().AtLeast(format.V9) {
+		b.layouts.share(&h.layout, sharerID(taken))
+	} else if pieces, err := b.layouts.pieces(h, 0, h.Size); err != nil {
 		return Receipt{}, err
+	} else {
+		taken.layout = b.layouts.newLayout(pieces, h.born)
 	}
-	taken := &head{Properties: h.Properties, layout: b.layouts.newLayout(pieces, h.born), key: b.key(snapshotRow, int64(b.now))}
 	taken.Lease, taken.History, taken.Immutability = Lease{}, History{}, Immutability{}
 	edit(&taken.Properties)
 	b.markLive(taken)

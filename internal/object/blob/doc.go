@@ -26,7 +26,7 @@
 //
 // Invariants:
 //  1. Every write holds the lock on its blob's boundary, and changes the blob
-//     in one command, however many commands brought the bytes.
+//     in one command, however many commands brought the bytes or laid out their pieces.
 //  2. Spans are stored only in Row.Spans, where the collector finds and moves them.
 //  3. A segment is removed with the last head or transfer that needs it. One that is shared never changes.
 //  4. Stages, transfers and uploads expire, and take their blocks and chunks with them.

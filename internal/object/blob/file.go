@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 
 	"strake/internal/partition"
 )
@@ -59,7 +60,7 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 	}
 	var staged []block
 	if s.idBytes == positionBytes {
-		if staged, err = b.stages.stagedBlocks(s); err != nil {
+		if staged, err = b.stages.stagedBlocks(s, math.MaxInt); err != nil {
 			return Receipt{}, err
 		}
 	}

@@ -85,6 +85,9 @@ var destructive = map[*partition.Command]struct {
 	importBlockListCommand: {BlockBlob, func(f *fixture) error {
 		return failure(NewTransfer().ImportBlockList(f.Context(), f.ref, nil, Attributes{}, Conditions{}))
 	}},
+	commitAssemblyCommand: {BlockBlob, func(f *fixture) error {
+		return failure(assembleInSteps(f.Context(), f.ref, &putBlockListArgs{}, ""))
+	}},
 	commitTransferCommand: {BlockBlob, func(f *fixture) error {
 		return failure(f.ref.CommitTransfer(f.Context(), NewTransfer(), Properties{Type: BlockBlob}, Conditions{}))
 	}},
@@ -97,7 +100,7 @@ var destructive = map[*partition.Command]struct {
 
 func TestEveryWriteIsKnownToBeDestructiveOrNot(t *testing.T) {
 	harmless := []*partition.Command{
-		uploadCommand, abandonCommand, receivePartCommand, importBlockCommand, abortTransferCommand, undeleteCommand, snapshotCommand, notePartialCommand, noteAbsenceCommand, advanceSweepCommand,
+		uploadCommand, abandonCommand, receivePartCommand, assembleCommand, importBlockCommand, abortTransferCommand, undeleteCommand, snapshotCommand, notePartialCommand, noteAbsenceCommand, advanceSweepCommand,
 		setTagsCommand, setTierCommand, leaseCommand, lockCommand, lockPastCommand, claimCommand, unlockCommand, putRenameCommand, dropRenameCommand, takeRenameCommand, restoreRenameCommand, suspendRenameCommand, replaceableCommand,
 		setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand, beginBuildCommand, finishBuildCommand, turnCommand, packCommand,
 	}

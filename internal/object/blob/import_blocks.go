@@ -62,7 +62,12 @@ func (a *importBlockListArgs) code(c *codec) {
 
 // ImportBlockList makes a blob for CompleteImport, of a transfer's blocks.
 func (t *Transfer) ImportBlockList(ctx context.Context, r Ref, choices []BlockChoice, attributes Attributes, k Conditions) (Receipt, error) {
-	return giving(r.Importing(), attributes.Tags).write(ctx, importBlockListCommand, &importBlockListArgs{putBlockListArgs{k, attributes, choices}, *t}, nil)
+	r, a := r.Importing(), &importBlockListArgs{putBlockListArgs{k, attributes, choices}, *t}
+	receipt, err := giving(r, attributes.Tags).write(ctx, importBlockListCommand, a, nil)
+	if NeedsSteps(r, err) {
+		return assembleInSteps(ctx, r, &a.putBlockListArgs, t.id)
+	}
+	return receipt, err
 }
 
 var importBlockListCommand = define(partition.Command{Op: 0xb9, Name: "blob.import-block-list", Effect: partition.Writes, Bulk: true}, importBlockList)

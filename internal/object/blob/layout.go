@@ -41,7 +41,8 @@ const maxLayouts = 2
 // layouts keeps a blob's segments, and the rows that say who shares them.
 type layouts struct {
 	*rowStore
-	made int // By this command.
+	made    int             // By this command.
+	dropped map[string]bool // The sharers' rows that this command has deleted, and still sees.
 }
 
 // newLayout stores pieces, under an ID that follows from the command's time.

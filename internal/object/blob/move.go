@@ -216,6 +216,9 @@ func (b *stages) addStaged(m *Movable, s stage, a *movableArgs) error {
 		if err := cmp.Or(err, b.reservePieces(len(pieces))); err != nil {
 			return err
 		}
+		if !block(pieces).isWhole() {
+			continue
+		}
 		if len(m.Pieces) >= max(1, a.limit) {
 			m.Next = &Place{offset: m.Size, blockID: pieces[0].blockID}
 			return nil

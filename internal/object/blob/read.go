@@ -64,6 +64,9 @@ type Content struct {
 	Extents []stream.Extent
 	Data    []byte
 	Buffer  []byte // All the memory that Data and the rest lie in, for whoever would recycle it.
+
+	// InParts says that it has neither Data nor Pieces. Only Unlocated sets it.
+	InParts bool
 }
 
 // code leaves out Data.

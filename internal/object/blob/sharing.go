@@ -6,7 +6,7 @@ import (
 	"strake/internal/partition/keys"
 )
 
-// A flush or an append only adds segments, so a previous version of such a blob needs no copy of them. It keeps the
+// A flush or an append only adds segments, so a previous version of such a blob needs no copy of them. Nor, from format 9, does a block blob's snapshot. It keeps the
 // layout's ID, and its tailFrom says how many are its own. Each head that shares a layout has a row that says so.
 // These sort by falling tailFrom, so the first tells which segments are still needed.
 
@@ -15,12 +15,20 @@ func (b *layouts) sharerKey(l *layout, version Ticks) []byte {
 	return b.key(sharerRow, int64(l.id), endless-l.tailFrom, int64(version))
 }
 
+// sharerID stands in the place of a version in a head's sharerKey. A snapshot's is negative, since a version may begin at its time.
+func sharerID(h *head) Ticks {
+	if _, name := keys.Split(h.key); name[0] == snapshotRow {
+		return -Ticks(lastNumber(h.key))
+	}
+	return h.Version
+}
+
 // ownerKey is the key of the row for the head that a shared layout was made for. That one may go on adding segments.
 func (b *layouts) ownerKey(l *layout) []byte {
 	return b.sharerKey(&layout{id: l.id, tailFrom: endless}, 0)
 }
 
-// share records that a previous version uses the layout as it is now.
+// share records that a previous version or a snapshot uses the layout as it is now.
 func (b *layouts) share(l *layout, version Ticks) {
 	if l.tailFrom > 0 {
 		b.put(b.ownerKey(l), &none{}, nil, 0)
@@ -28,14 +36,13 @@ func (b *layouts) share(l *layout, version Ticks) {
 	}
 }
 
-// dropLayout removes the segments that no head but h needs. A command does not see
-// its own writes, so it must not drop two heads that share a layout.
+// dropLayout removes the segments that no head but h needs.
 func (b *layouts) dropLayout(h *head) error {
 	l := &h.layout
 	if l.tailFrom == 0 {
 		return nil
 	}
-	own := b.sharerKey(l, h.Version)
+	own := b.sharerKey(l, sharerID(h))
 	_, isSharer, err := b.tx.Get(own)
 	if err != nil {
 		return err
@@ -48,6 +55,10 @@ func (b *layouts) dropLayout(h *head) error {
 		return err
 	}
 	b.delete(own)
+	if b.dropped == nil {
+		b.dropped = map[string]bool{}
+	}
+	b.dropped[string(own)] = true
 	return b.retireSegments(l, needed)
 }
 
@@ -55,7 +66,7 @@ func (b *layouts) dropLayout(h *head) error {
 func (b *layouts) neededByOthers(l *layout, own []byte) (int64, error) {
 	cursor := b.tx.Scan(keys.Prefixed(b.key(sharerRow, int64(l.id))))
 	for cursor.Next() {
-		if key := cursor.Key(); !bytes.Equal(key, own) {
+		if key := cursor.Key(); !bytes.Equal(key, own) && !b.dropped[string(key)] {
 			return endless - lastNumber(key[:len(key)-numberBytes]), nil
 		}
 	}

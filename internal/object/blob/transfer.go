@@ -70,6 +70,14 @@ func (r Ref) ReceivePart(ctx context.Context, t *Transfer, m *Movable) error {
 	return err
 }
 
+// CopyPart is ReceivePart for at most MaxCopiedPieces of a blob's pieces, as Locate returned them. It needs format 9.
+func CopyPart(ctx context.Context, r Ref, t *Transfer, of Type, pieces []Piece) error {
+	return r.ReceivePart(ctx, t, &Movable{Content: Content{Status: Status{Properties: Properties{Type: of}}, Pieces: pieces}, committed: len(pieces)})
+}
+
+// MaxCopiedPieces bounds a CopyPart.
+const MaxCopiedPieces = maxPartPieces
+
 var receivePartCommand = define(partition.Command{Op: 0x74, Name: "blob.receive-part", Effect: partition.Writes, Bulk: true},
 	func(b *rows, a *partArgs) (none, error) { return none{}, b.receivePart(a) })
 
@@ -118,7 +126,7 @@ func (r Ref) CommitTransfer(ctx context.Context, t *Transfer, p Properties, k Co
 var commitTransferCommand = define(partition.Command{Op: 0x75, Name: "blob.commit-transfer", Effect: partition.Writes}, commitTransfer)
 
 func commitTransfer(b *rows, a *commitTransferArgs) (Receipt, error) {
-	old, err := b.replaceableBy(&a.Conditions, a.properties.Type)
+	old, err := b.replaceableByCopy(&a.Conditions, &a.properties)
 	if err != nil {
 		return Receipt{}, err
 	}

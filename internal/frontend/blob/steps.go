@@ -1,0 +1,80 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+	"strake/internal/rpc"
+)
+
+// goOn gives a request of many steps the time for another, for as long as its client waits and its credentials hold.
+func (c *call) goOn() (context.Context, error) {
+	c.r.LeaveLoops()
+	c.r.Prolong()
+	return c.r.Renew(), c.r.Recheck()
+}
+
+var errChangedMidway = rpc.Errorf(rpc.Unavailable, "the blob has changed while it was read in parts")
+
+// readerOf reads parts of one state of a blob.
+func readerOf(whole *blob.Content, read func(blob.Range) (*blob.Content, error)) func(blob.Range) (*blob.Content, error) {
+	modified := whole.Modified
+	return func(within blob.Range) (*blob.Content, error) {
+		part, err := read(within)
+		if err == nil && (part.Modified != modified || part.Range != within) || rest.CodeOf(err) == blob.InvalidRange {
+			return nil, errChangedMidway
+		}
+		return part, err
+	}
+}
+
+// copyInParts makes a copy whose pieces are too many for one command. Nothing can be seen of it until its last.
+func copyInParts(c *call, copier *Copier, s source, whole *blob.Content, p blob.Properties, k blob.Conditions) (receipt blob.Receipt, err error) {
+	transfer, parts := blob.NewTransfer(), blob.Parts{Left: whole.Range}
+	locate := readerOf(whole, func(within blob.Range) (*blob.Content, error) {
+		ctx, err := c.goOn()
+		if err != nil {
+			return nil, err
+		}
+		return blob.LocatePart(ctx, s.ref, s.snapshot, within, blob.Conditions{})
+	})
+	for parts.Left.Len() > 0 && err == nil {
+		var part *blob.Content
+		if part, err = parts.NextWhole(locate); err != nil {
+			err = sourceFailure(err)
+		} else {
+			err = copyPart(c, copier, transfer, part)
+		}
+	}
+	if rpc.CodeOf(err) == rpc.Unknown && rest.CodeOf(err) == "" {
+		err = rpc.Errorf(rpc.Unavailable, "copying a part of a blob: %v", err)
+	}
+	ctx, ended := c.goOn()
+	if err = cmp.Or(err, ended); err == nil {
+		receipt, err = c.ref.CommitTransfer(ctx, transfer, p, k)
+	}
+	if err != nil {
+		to := c.ref
+		CleanUp(c.r, func(ctx context.Context) error { return to.AbortTransfer(ctx, transfer) })
+	}
+	return receipt, err
+}
+
+func copyPart(c *call, copier *Copier, transfer *blob.Transfer, part *blob.Content) error {
+	defer c.Hold(part)()
+	for pieces := range slices.Chunk(part.Pieces, blob.MaxCopiedPieces) {
+		ctx, err := c.goOn()
+		if err == nil {
+			_, err = copier.Copy(c.r, c.Streams, c.ref, pieces, func(to blob.Ref) (blob.Receipt, error) {
+				return blob.Receipt{}, blob.CopyPart(ctx, to, transfer, part.Type, pieces)
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
