@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -15,7 +16,8 @@ import (
 )
 
 const (
-	maxLateStart = time.Second
+	maxLateStart      = time.Second
+	readinessInterval = 2 * time.Second
 
 	// A generator may have this many seconds of its requests in flight, so that a stuck range delays no other.
 	secondsInFlight = 10
@@ -90,17 +92,38 @@ func (m *machine) prepareLoad(ctx context.Context, present roll) (part, error) {
 	if err := o.AimAt(m.client); err != nil {
 		return nil, err
 	}
-	return m.prepareToOffer(ctx, o)
-}
-
-func (m *machine) prepareToOffer(ctx context.Context, o bench.Options) (part, error) {
-	o.TuneProcess(0)
-	o.ServerUsage = nil // Each machine records its own.
-	g, err := bench.Prepare(ctx, o)
+	g, offer, err := m.prepareToOffer(ctx, o)
 	if err != nil {
 		return nil, err
 	}
 	return func(ctx context.Context, r *record) error {
+		checking, stop := context.WithCancel(ctx)
+		defer stop()
+		go m.checkReadiness(checking, g)
+		return offer(ctx, r)
+	}, nil
+}
+
+// checkReadiness does what the load balancer before a cluster does.
+func (m *machine) checkReadiness(ctx context.Context, g *bench.Generator) {
+	frontends := m.client.Cluster.With(admin.Frontend)
+	_ = m.onAdminPorts(frontends, func(n admin.Node, get func(string, time.Duration) []byte) error { // AimAt has read the same certificates.
+		number := slices.IndexFunc(frontends, func(other admin.Node) bool { return other.ID == n.ID })
+		for pause := rand.N(readinessInterval); wait.Sleep(ctx, pause) == nil; pause = readinessInterval {
+			g.SetReady(number, get("/readyz", readinessInterval) != nil)
+		}
+		return nil
+	})
+}
+
+func (m *machine) prepareToOffer(ctx context.Context, o bench.Options) (*bench.Generator, part, error) {
+	o.TuneProcess(0)
+	o.ServerUsage = nil // Each machine records its own.
+	g, err := bench.Prepare(ctx, o)
+	if err != nil {
+		return nil, nil, err
+	}
+	return g, func(ctx context.Context, r *record) error {
 		defer g.Close()
 		if err := wait.Sleep(ctx, time.Until(m.start)); err != nil {
 			return err

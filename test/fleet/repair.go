@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -18,8 +19,8 @@ const (
 	repairTimeout = 5 * time.Minute
 
 	// Repair waits for nodes that may come back. Until it has begun, a few extents are short and are mended for other reasons.
-	repairBegunBy   = 30 * time.Second
-	unrepairedShare = 0.98
+	repairWaits, repairBegunBy = 15 * time.Second, 30 * time.Second
+	unrepairedShare            = 0.98
 )
 
 // repair is how the lost rack's replicas were replaced. Its times count from the loss.
@@ -82,4 +83,24 @@ func (r *repair) String() string {
 	}
 	rate := float64(r.ShortBytes) / 1e6 / (r.Ended - r.Began).Seconds()
 	return fmt.Sprintf("%s Repair ran from %.0f to %.0f s after the loss, at %.0f MB/s, or %.1f for each survivor.", text, r.Began.Seconds(), r.Ended.Seconds(), rate, rate/float64(r.Survivors))
+}
+
+// printRepairPace leaves out the time for which a node had nothing to copy, since a rack of a test has about one extent for each survivor.
+func (o outcome) printRepairPace(w io.Writer) {
+	var bytes, seconds float64
+	for _, s := range o.metrics {
+		running, written := s["strake_extent_running_copies"], s[`strake_extent_file_written_bytes_total{class="repair"}`]
+		for i := int(o.loseAt/scrapeInterval) + 1; i < min(len(running), len(written)); i++ {
+			if running[i-1] > 0 && running[i] > 0 {
+				bytes, seconds = bytes+written[i]-written[i-1], seconds+scrapeInterval.Seconds()
+			}
+		}
+	}
+	p99 := func(from, to time.Duration) float64 {
+		return o.shown().Stages[0].Between(phase{from: o.loseAt + from, to: o.loseAt + to}.seconds()).All.P99
+	}
+	if r := o.repair; seconds > 0 && r.Ended > 0 {
+		fmt.Fprintf(w, "While a node was copying, it took %.1f MB/s. Clients' p99 was %.1f ms during the repair, and %.1f between the failovers and that.\n",
+			bytes/seconds/1e6, p99(r.Began, r.Ended), p99(maxGap, repairWaits))
+	}
 }

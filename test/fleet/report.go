@@ -37,6 +37,7 @@ func (o outcome) print(w io.Writer) {
 	fmt.Fprintf(w, "\nIn the warm-up: %s. Stalled: %v.\n", o.tallyEvents(phase{from: -o.ramp - o.warmup}), o.stalled)
 	if o.repair != nil {
 		fmt.Fprintln(w, o.repair)
+		o.printRepairPace(w)
 	}
 	printChecks(w, "on keys of its own and on every range", o.checks)
 	printChecks(w, "among the hot depot's keys", o.hotChecks)

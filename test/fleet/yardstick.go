@@ -90,7 +90,7 @@ func (m *machine) loadReference(ctx context.Context, hosts []string) error {
 	var generate part
 	err := m.agreeOnStart(ctx, 0, func(roll) (err error) {
 		if o.Shard >= 0 {
-			generate, err = m.prepareToOffer(ctx, o)
+			_, generate, err = m.prepareToOffer(ctx, o)
 		}
 		return err
 	})

@@ -76,6 +76,9 @@ func (g *Generator) LeaveOut(blobURL string) {
 	})
 }
 
+// SetReady takes the result of a health check of one of Options.Frontends. One that is not ready gets requests only if few others are.
+func (g *Generator) SetReady(frontend int, ready bool) { g.frontends[frontend].unready.Store(!ready) }
+
 // Report gathers stages that g has measured.
 func (g *Generator) Report(stages ...*Stage) *Report {
 	return &Report{Workload: g.options.Workload, Seed: g.options.Seed, Surge: g.options.Surge, Stages: stages}

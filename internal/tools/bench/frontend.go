@@ -38,6 +38,7 @@ type frontend struct {
 	listeners  [serviceCount]*listener
 	avoidUntil atomic.Int64 // Unix nanoseconds, or 0 while it answers.
 	_          cpu.CacheLinePad
+	unready    atomic.Bool
 	inFlight   atomic.Int64
 	answers    atomic.Int64 // Other than server errors.
 }
@@ -70,7 +71,7 @@ func newFrontend(urls Frontend, config *tls.Config) (*frontend, error) {
 // requests waiting, and a lost rack would set the 99th percentile for ever.
 func (f *frontend) admits(now time.Time, attemptTimeout time.Duration) bool {
 	until := f.avoidUntil.Load()
-	return until == 0 || until < now.UnixNano() && f.avoidUntil.CompareAndSwap(until, now.Add(attemptTimeout+avoidFor).UnixNano())
+	return !f.unready.Load() && (until == 0 || until < now.UnixNano() && f.avoidUntil.CompareAndSwap(until, now.Add(attemptTimeout+avoidFor).UnixNano()))
 }
 
 func (f *frontend) isSound() bool { return f.avoidUntil.Load() == 0 }
