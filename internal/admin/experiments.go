@@ -18,8 +18,8 @@ var (
 	followSchedule = rpc.Procedure[experiment.Schedule, []experiment.Usage]{ID: 0x06e1, Name: "node.follow-schedule"}
 )
 
-// maxScheduleSkew is how far apart the nodes may change their switches.
-const maxScheduleSkew = 5 * time.Millisecond
+// skewDivisor says by how small a part of a slot the nodes may differ in when they change their switches.
+const skewDivisor = 20
 
 // ServeSwitches lets a benchmark set a process's switches.
 func ServeSwitches(endpoint *rpc.Endpoint, board *experiment.Board) {
@@ -32,7 +32,8 @@ func ServeSwitches(endpoint *rpc.Endpoint, board *experiment.Board) {
 }
 
 // CheckSwitches fails unless every node has those switches, and a wall clock that agrees with this machine's.
-func CheckSwitches(ctx context.Context, c *Client, names []string) error {
+func CheckSwitches(ctx context.Context, c *Client, names []string, slot time.Duration) error {
+	maxScheduleSkew := slot / skewDivisor
 	for _, n := range c.Cluster.Nodes {
 		asked := time.Now()
 		nanos, err := checkSwitches.CallWithin(ctx, probeTimeout, n.Member().Peer(c.Endpoint), names)
@@ -42,7 +43,7 @@ func CheckSwitches(ctx context.Context, c *Client, names []string) error {
 		case err != nil:
 			return fmt.Errorf("%s: %w", n.ID, err)
 		case asked.Sub(told) > maxScheduleSkew || time.Until(told) > maxScheduleSkew:
-			return fmt.Errorf("the clock of %s is more than %v from this machine's, so it would switch at other times", n.ID, maxScheduleSkew)
+			return fmt.Errorf("the clock of %s is more than %v from this machine's, so it would switch at other times; a longer --slot allows more", n.ID, maxScheduleSkew)
 		}
 	}
 	return nil

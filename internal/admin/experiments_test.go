@@ -25,7 +25,7 @@ func TestAnExperimentNeedsEveryNodeToHaveItsSwitches(t *testing.T) {
 			}
 		}
 		for complaint, names := range map[string][]string{"plain has no switches": nil, `a: there is no switch "typo"`: {"typo"}} {
-			if err := CheckSwitches(t.Context(), c, names); !strings.Contains(fmt.Sprint(err), complaint) {
+			if err := CheckSwitches(t.Context(), c, names, 100*time.Millisecond); !strings.Contains(fmt.Sprint(err), complaint) {
 				t.Errorf("got %v, want %q", err, complaint)
 			}
 		}
@@ -35,7 +35,7 @@ func TestAnExperimentNeedsEveryNodeToHaveItsSwitches(t *testing.T) {
 		}
 
 		c.Cluster.Nodes = c.Cluster.Nodes[:2]
-		must.Succeed(t, CheckSwitches(t.Context(), c, nil))
+		must.Succeed(t, CheckSwitches(t.Context(), c, nil, 100*time.Millisecond))
 		time.Sleep(time.Second)
 		schedule.Start = time.Now().UnixNano()
 		if usage := must.Get(FollowSchedule(t.Context(), c, schedule)); len(usage) != 2 || len(usage[1]) != 60 || usage[1][59].Took != time.Second {

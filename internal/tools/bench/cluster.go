@@ -59,7 +59,7 @@ func (e *Experiment) AimAt(ctx context.Context, client *admin.Client) error {
 	e.Follow = func(ctx context.Context, schedule experiment.Schedule) ([][]experiment.Usage, error) {
 		return admin.FollowSchedule(ctx, client, schedule)
 	}
-	return admin.CheckSwitches(ctx, client, e.Switches)
+	return admin.CheckSwitches(ctx, client, e.Switches, e.Slot)
 }
 
 func (c Cuts) keys() (at []admin.Key) {
