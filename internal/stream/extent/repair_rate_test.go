@@ -36,9 +36,20 @@ func TestRepairsThatShareABusyLinkAddLittleToItsDelay(t *testing.T) {
 			weight := float64(repairPingInterval) / float64(length)
 			slowdown, bytesPerSecond = slowdown+weight*(1-usualShare)/spare, bytesPerSecond+weight*total
 		}
-		if slowdown > 1.5 || bytesPerSecond < 1.5*nodes*minRepairRate {
+		if slowdown > 1.75 || bytesPerSecond < 4*nodes*minRepairRate {
 			t.Errorf("seed %d: delays were %.2f times as long, at %.1f MB/s", seed, slowdown, bytesPerSecond/1e6)
 		}
+	}
+}
+
+// Its base came from a nearer source, or the others' repairs have filled the link to their own liking.
+func TestARepairWhosePingsAreMostlyLateKeepsAShare(t *testing.T) {
+	r := repairRate{bytesPerSecond: firstRepairRate, base: 2 * time.Millisecond}
+	for ping := range 4000 {
+		r.observe([]time.Duration{2, 4, 2, 4, 4}[ping%5]*time.Millisecond, false)
+	}
+	if r.bytesPerSecond < 6*minRepairRate || r.bytesPerSecond > pivotRate/3 {
+		t.Errorf("the rate settled at %.1f MB/s", r.bytesPerSecond/1e6)
 	}
 }
 

@@ -23,8 +23,10 @@ const (
 	allowedFactor = 1.2
 	allowedDelay  = 50 * time.Microsecond
 
-	// A repair may add this much instead. Where syncs take only tens of microseconds, its use of the processors alone adds more than allowedDelay.
-	allowedRepairDelay = 200 * time.Microsecond
+	// A repair may add this much instead, since extents are short of copies meanwhile. Its use of the processors alone
+	// slows the syncs of a busy machine by half, and no smaller budget would win that back.
+	allowedRepairFactor = 1.75
+	allowedRepairDelay  = 200 * time.Microsecond
 
 	// A journal that has not synced for this long has nobody to protect.
 	idleAfter = 250 * time.Millisecond
@@ -85,11 +87,11 @@ func (b *budget) review(now time.Time) {
 		base = cmp.Or(base, delay)
 		b.base = time.Duration(base * math.Pow(delay/base, baseWeight) * float64(time.Second))
 	case delay > 0 && base > 0:
-		allowed := allowedDelay
+		factor, allowed := allowedFactor, allowedDelay
 		if b.repairing {
-			allowed = allowedRepairDelay
+			factor, allowed = allowedRepairFactor, allowedRepairDelay
 		}
-		b.scale(math.Sqrt((allowedFactor*base + allowed.Seconds()) / delay))
+		b.scale(math.Sqrt((factor*base + allowed.Seconds()) / delay))
 	case now.Sub(b.syncedAt) >= idleAfter:
 		b.scale(2)
 	}

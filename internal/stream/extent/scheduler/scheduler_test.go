@@ -124,6 +124,24 @@ func TestSyncsStayQuickAndTheDiskStaysUsed(t *testing.T) {
 	}
 }
 
+// On a busy machine, a copy's use of the processors slows the syncs by half, however little it writes at a time.
+func TestOnlyARepairMaySlowSyncsByHalf(t *testing.T) {
+	for repairing, want := range map[bool]int64{true: maxBudgetBytes, false: minBudgetBytes} {
+		b := budget{bytes: firstBudgetBytes}
+		for now := time.Unix(0, 0); now.Before(time.Unix(10, 0)); now = now.Add(5 * time.Millisecond) {
+			took := 1500 * time.Microsecond
+			if PauseLeft(now) > 0 {
+				took = time.Millisecond
+			}
+			b.observe(took, now)
+			b.wanted, b.repairing = true, repairing
+		}
+		if b.bytes != want {
+			t.Errorf("repairing %t: the budget is %d, want %d", repairing, b.bytes, want)
+		}
+	}
+}
+
 func TestNoClassIsStarvedAndUrgentOnesGetMore(t *testing.T) {
 	classes := []admission.Class{admission.Bulk, admission.Flush, admission.Repair, admission.Compaction, admission.Scrub}
 	_, shares := scene{bytesPerSecond: 500 << 20, latency: 300 * time.Microsecond, nodes: 1, classes: classes}.play(t)
