@@ -55,7 +55,7 @@ func (j *job) start() {
 		j.fail(r.life.notOwner())
 		return
 	}
-	if j.ownership.asked != 0 && !r.server.deadlines.Ejected() && !r.log.ConfirmsInRounds() { // A router cannot compare an ejected clock with the replicas'.
+	if j.ownership.asked != 0 && !r.server.deadlines.Ejected() { // A router cannot compare an ejected clock with the replicas'.
 		if proof, ok := r.log.Proof(j.ownership.asked); ok {
 			j.ownership.proof = proof
 			j.ticket.Start(j)

@@ -92,11 +92,7 @@ func (l *Log) AwaitReplicas(waiter ReplicaWaiter) {
 		w := &replicaWait{log: l, gathering: g}
 		w.wanted, w.enough, w.racks = clockRacks, w.task.Wake, w.fewRacks[:0]
 		w.task.Init(l.set.client.config.Endpoint.Loops(), loop.Receive, w)
-		if longestHold() > maxRoundWait {
-			l.set.client.rounds.board(w)
-		} else {
-			w.task.WakeIn(loop.Commit)
-		}
+		w.task.WakeIn(loop.Commit)
 		g.wait = w
 	}
 	g.wait.waiters = append(g.wait.waiters, waiter)
@@ -119,12 +115,6 @@ type replicaWait struct {
 	waiters   []ReplicaWaiter // Less those that have been told.
 	began     time.Time
 	fewRacks  [clockRacks]string
-}
-
-func (w *replicaWait) leave(r *round, now time.Time) {
-	r.outstanding.Add(1)
-	w.enough = func() { w.task.Wake(); r.finishOne() }
-	w.begin(now)
 }
 
 func (w *replicaWait) begin(now time.Time) {

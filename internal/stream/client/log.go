@@ -30,7 +30,6 @@ type Log struct {
 	secured          wait.Signal // Wakes Secure.
 	confirmer        confirmer
 	replicaWaits     gatheringWait
-	stampChecks      gatheringCheck
 	diskTime         atomic.Int64 // See DiskTime.
 
 	// Only the task that sends rounds touches these.

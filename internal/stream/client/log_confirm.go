@@ -28,13 +28,7 @@ const (
 // WhenConfirmed calls done, with nil if this process was still the owner at some instant after the call.
 // The deadline clock has then heard whoever confirmed that: all three replicas of an open extent, or else only
 // the manager, which may be on this very machine. Done must not block.
-func (l *Log) WhenConfirmed(done func(heardReplicas bool, err error)) {
-	if l.ConfirmsInRounds() {
-		l.checkStamps(done)
-	} else {
-		l.confirmer.await(l, done)
-	}
-}
+func (l *Log) WhenConfirmed(done func(heardReplicas bool, err error)) { l.confirmer.await(l, done) }
 
 // confirmer lets the readers of one log share their confirmations.
 type confirmer struct {

@@ -32,7 +32,6 @@ type rounds struct {
 
 	mu          wait.SpinMutex
 	waiting     []*Log
-	riders      []rider
 	parked      []*Log       // They wait for room in the shared window.
 	windowBytes atomic.Int64 // Changed under mu.
 
@@ -89,8 +88,8 @@ func (c *Client) advanceRounds(now time.Time) {
 	if !rs.running.Load() {
 		return
 	}
-	if logs, riders := rs.takeIfDue(now); len(logs)+len(riders) > 0 {
-		rs.latest, rs.sentAt = c.sendRound(logs, riders, now), now
+	if logs := rs.takeIfDue(now); len(logs) > 0 {
+		rs.latest, rs.sentAt = c.sendRound(logs), now
 		clear(logs)
 		rs.spare = logs[:0]
 	}
@@ -100,29 +99,25 @@ func (c *Client) advanceRounds(now time.Time) {
 }
 
 // takeIfDue returns the logs that wait for a round, unless the latest round is to hold them up.
-func (rs *rounds) takeIfDue(now time.Time) (logs []*Log, riders []rider) {
+func (rs *rounds) takeIfDue(now time.Time) (logs []*Log) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if len(rs.waiting)+len(rs.riders) == 0 {
-		return nil, nil
+	if len(rs.waiting) == 0 {
+		return nil
 	}
 	ample := rs.records.Load() >= ampleRecords && len(rs.waiting) >= ampleLogs
-	if due := rs.sentAt.Add(longestHold()); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
+	if due := rs.sentAt.Add(maxRoundWait); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
 		rs.task.WakeBy(due)
-		return nil, nil
+		return nil
 	}
 	rs.records.Store(0)
 	logs, rs.waiting, rs.spare = rs.waiting, rs.spare, nil
-	riders, rs.riders = rs.riders, nil
-	return logs, riders
+	return logs
 }
 
-func (c *Client) sendRound(logs []*Log, riders []rider, now time.Time) *round {
+func (c *Client) sendRound(logs []*Log) *round {
 	r := &round{task: &c.rounds.task}
 	r.outstanding.Store(1)
-	for _, rider := range riders {
-		rider.leave(r, now)
-	}
 	for _, l := range logs {
 		l.send(r)
 		if !l.watched {

@@ -57,7 +57,7 @@ func localStamp(self *rpc.Peer) (stamp stamps.Stamp) {
 func (l *Log) ProofNodes() []rpc.Node {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.tail == nil || l.closed || l.ConfirmsInRounds() || l.tail.suspectUntil() > l.set.client.uptime() {
+	if l.tail == nil || l.closed || l.tail.suspectUntil() > l.set.client.uptime() {
 		return nil
 	}
 	return l.tail.others
