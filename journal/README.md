@@ -127,6 +127,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [honest-load](honest-load.md) | The load generator reports its own state and its slowest requests, and a run with a sick generator is void. |
 | [cheap-generator](cheap-generator.md) | The load generator parses answers in place and holds no buffer while it waits. Over half of what is left is the kernel's. |
 | [frontend-tier](frontend-tier.md) | Every node is a front-end up to 100 nodes, and a larger cluster has about 100. |
+| [limits](limits.md) | Eight open bugs need a lost majority, only two racks or a bounded resource, and are stated as limits. |
+| [sharing-packets](sharing-packets.md) | Load is gathered on few owners. One exchange a round trip with the replicas saved a sixth of the CPU, but lengthened the waits, and was removed. |
 | [repair-rate](repair-rate.md) | On a busy node, repair starts slowly and grows until the median round trip is a little longer than in a common pause. |
 | [idle-nodes](idle-nodes.md) | A node with nothing to tell sends heartbeats and probes once a second, and its periodic tasks share their wake-ups. |
 | [surge-placement](surge-placement.md) | A surge's parts go to nodes that do nothing else; the lab's results on 40 and 200 nodes. |

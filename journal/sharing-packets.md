@@ -1,7 +1,45 @@
 # Sharing packets between requests
 
+**Gathering the load on few owners saves over a quarter of the processor time, and shortens the waits. One exchange in flight saves up to a sixth more, but lengthens them, so it was removed.** Commit 9f304e3e has it, behind three switches.
+
 ## The question for ten machines
 
 [On 600 nodes](full-size.md#the-causes) a request cost 1,170 µs, most of it for messages that no other request shared. A spike on loopback saved two fifths with few owners and a timer that stood for the round trip.
 Loopback has neither a round trip nor a tunnel, and this machine's kernel cannot add delay. So only real machines can say what one exchange a round trip saves, and whether fewer packets win back the wait that it adds.
 The same machines can say what holds repair to 3.4 MB/s a survivor, which [the lab does not show](repair-rate.md). Ten are enough, at the large run's 750 requests/s each.
+
+## What was built
+
+An owner's round of appends also carried its calls for the replicas' clocks, and held up the next round until all were answered. That is `exchange-writes-4`, whose number is the longest hold in milliseconds.
+In `exchange-all-4` and `exchange-all-1` the owner also confirmed reads in the round, by comparing the replicas' stamps as a router would, and told routers to ask for none. A stamp that differed or was late fell back to the usual confirmation. No check was skipped.
+
+We did not let an append's answer stand in for the stamp. That would save a third of an exchange's packets, but every read would wait for a sync.
+
+## On loopback
+
+With 48 nodes, TLS, two owners and 4,000 requests/s, `exchange-all-4` changed the CPU by +1.2% ±3.0 of 815 µs, and made the median read 30% slower. A round trip there is shorter than the time between requests, so nothing was shared.
+The spike's saving had come from its timer.
+
+## On ten machines
+
+They had four virtual cores, three nodes and one front-end each, TLS, and round trips of 1 to 2 ms. One generator offered `depots` at 7,500 requests/s, with the balancer off. Each row is one run of 48 s, in which the switch changed every 0.6 s. No request failed, and no answer was wrong.
+
+| owners | switch | with it off: µs a request, p50 and p99 in ms | CPU | p50 | p99 | median read | median write |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 | `exchange-all-4` | 887, 8.9, 21.5 | -6% ±3 | +14% ±6 | +6% ±22 | +38% | +8% |
+| 8 | `exchange-all-4` | 743, 7.0, 16.5 | -10% ±2 | +17% ±7 | +4% ±6 | +55% | +11% |
+| 4 | `exchange-all-4` | 667, 6.3, 15.7 | **-16% ±3** | +27% ±4 | **+19% ±13** | +74% | +22% |
+| 4 | `exchange-all-1` | 638, 6.2, 14.8 | -8% ±3 | +12% ±3 | -2% ±13 | +42% | +11% |
+| 4 | `exchange-writes-4` | 630, 7.3, 27.1 | -8% ±3 | +16% ±4 | -1% ±14 | -10% | +17% |
+
+The third column is the median slot's, so its p99 leaves out stalls. It compares separate runs, and the host was busier in the last. The CPU is the nodes' own, without the tunnels'.
+
+**We had hoped that fewer packets would shorten the tunnels' queues, and so win back the wait.** That shows only in the last row's reads. No variant lowered p99, which is the number that matters, and the one that saved most raised it.
+The two milder ones buy 8% of the CPU with 12 to 16% of the median, about 170 lines, and a second way of confirming reads. They would also need a rule to stay off in a small cluster, where stamps already travel with requests.
+Try `exchange-all-4` again if processors ever matter more than waits, on a network whose round trip is several times the interval between an owner's requests.
+
+Gathering needs no new mechanism on the request's path. From 30 owners to 4, at 1,900 requests/s each, it took a request from 887 to about 640 µs, and the median from 8.9 to 6.3 ms.
+
+## What went wrong
+
+Two sets of these runs never began. The first asked for too short a run for its slots, and had been rehearsed with other flags. In the second the machines' clocks differed by more than the 5 ms that an experiment allowed, whatever its slots. It now allows a twentieth of a slot.

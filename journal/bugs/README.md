@@ -49,14 +49,14 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [handshake-collapse](handshake-collapse.md) | After a restart, a crowd's TLS handshakes kept a front-end from ever serving it. | fixed |
 | [lost-coordinators](lost-coordinators.md) | Some nodes never found new coordinators, and a recovery used an epoch twice. | fixed |
 | [unreachable-owner](unreachable-owner.md) | A front-end that could not reach an owner failed its range without end. | fixed |
-| [three-racks](three-racks.md) | With three racks, one cut link stopped writes, and a lost rack stopped reads of its busy ranges. | **a part is open** |
+| [three-racks](three-racks.md) | With three racks, one cut link stopped writes, and a lost rack stopped reads of its busy ranges. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [sick-leader](sick-leader.md) | A leader that lost jumbo frames, or had a slow disk, kept the lead. | fixed |
 | [excused-owner](excused-owner.md) | An owner with a bad link was excused without limit when its load rose. | **open** for a third faulty owner in a row, or under overload |
 | [upkeep-stall](upkeep-stall.md) | A backup, or two long compactions, stalled a busy range. | fixed |
 | [false-comfort](false-comfort.md) | A drain, the count of replicas and the verdict each said that things were better than they were. | fixed |
 | [restore-size](restore-size.md) | A restore can need many times the room of its source. | fixed |
 | [copied-directory](copied-directory.md) | A copy of a `strake up` directory captured the original's nodes. | fixed |
-| [small-hangs](small-hangs.md) | Four requests that waited too long, or failed when they need not. | **a part is open** |
+| [small-hangs](small-hangs.md) | Four requests that waited too long, or failed when they need not. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 
 ## Admitted before, or found since
 
@@ -80,7 +80,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [half-restored](half-restored.md) | A backup held a part of a table that was being restored. | fixed |
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | **a part is open** |
 | [ignored-options](ignored-options.md) | A listing of deleted paths showed the live ones, and some conditions were not tested. | fixed |
-| [kept-garbage](kept-garbage.md) | A range that had changed hands freed no blob extent for 35 s. | **a part is open** |
+| [kept-garbage](kept-garbage.md) | A range that had changed hands freed no blob extent for 35 s. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [large-root](large-root.md) | A root could grow too large to be committed. | fixed |
 | [last-sound-backup](last-sound-backup.md) | A prune removed a cluster's last backup that could be restored. | fixed |
 | [late-answer](late-answer.md) | A front-end that was short of processors or memory answered small requests after more than 10 s. | fixed |
@@ -92,17 +92,17 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [format6-overload](format6-overload.md) | At format 6, an overloaded range serves little and keeps failing over. | fixed |
 | [needless-move](needless-move.md) | On narrow links, a range moves again just after it has failed over. | fixed |
 | [moved-log](moved-log.md) | After a recovery, a forced seal emptied a log that had whole copies on other nodes. | fixed |
-| [no-leader](no-leader.md) | With no leader, the collector ended a range's last blob extent, and spares were missing, stale or all on one dead node. | **a part is open** |
+| [no-leader](no-leader.md) | With no leader, the collector ended a range's last blob extent, and spares were missing, stale or all on one dead node. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
 | [renamed-away](renamed-away.md) | A file that was renamed during a backup was in it under neither name. | fixed |
 | [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | fixed |
-| [patient-leader](patient-leader.md) | After several changes of leader, a slow one kept the lead, and a split took over 10 s. | **a part is open** |
+| [patient-leader](patient-leader.md) | After several changes of leader, a slow one kept the lead, and a split took over 10 s. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
 | [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | fixed |
 | [reused-message-id](reused-message-id.md) | A restored queue gave new messages the IDs of earlier ones. | fixed |
 | [row-bound](row-bound.md) | A table's signature that bounded only row keys granted the whole table. | fixed |
 | [skipped-checks](skipped-checks.md) | A date in another zone, a delete of uncommitted blocks and a copy of tags each passed a check that should have stopped them. | fixed |
-| [small-quorum](small-quorum.md) | Nobody led while the quorum needed a leader that lost large packets, nor for 99 s after that ended. | **a part is open** |
+| [small-quorum](small-quorum.md) | Nobody led while the quorum needed a leader that lost large packets, nor for 99 s after that ended. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [stream-small-things](stream-small-things.md) | Replicas that were wrongly counted as good, and a commit that never ended. | fixed |
 | [suspended-write](suspended-write.md) | A front-end that woke from a suspension sent an old write as a young one. | fixed, under one assumption |
 | [swapped-disk](swapped-disk.md) | A replica counted as good though its disk had gone while it was being made. | fixed |
@@ -513,7 +513,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [slow-downloads-fill-kernel](slow-downloads-fill-kernel.md) | Thousands of slow downloads used up the kernel's memory for TCP, and delayed small uploads. | fixed |
 | [backup-spreads-outage](backup-spreads-outage.md) | A backup held up renames and events for minutes while no coordinator led, or a range was down. | fixed |
 | [import-keeps-archived-snapshot](import-keeps-archived-snapshot.md) | `import --overwrite` could not undo the archiving of a snapshot. | fixed |
-| [first-lookup-refused](first-lookup-refused.md) | The first look-ups of a directory behind millions of deleted files get 503. | **open** |
+| [first-lookup-refused](first-lookup-refused.md) | The first look-ups of a directory behind millions of deleted files get 503. | not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [commands-pass-fair-queue](commands-pass-fair-queue.md) | One account's costly queries made another's write time out. | fixed |
 | [forgotten-withdrawal](forgotten-withdrawal.md) | A forced recovery brought withdrawn access back if no front-end remembered it. | fixed |
 | [drains-at-once-lose-quorum](drains-at-once-lose-quorum.md) | Two coordinators of three that are drained at once were both called safe to restart. | fixed |
@@ -548,7 +548,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [create-only-retry-refused](create-only-retry-refused.md) | The retry of a file's rename got 403 if its signature could not replace files, though the rename had begun. | fixed |
 | [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | fixed |
 | [alias-blocks-import](alias-blocks-import.md) | An import never copied the blob `/a` beside the Data Lake path `a`. | fixed |
-| [full-disk-stops-leaderless-writes](full-disk-stops-leaderless-writes.md) | While no coordinator leads, one account can fill a disk and stop the others' writes. | **open** |
+| [full-disk-stops-leaderless-writes](full-disk-stops-leaderless-writes.md) | While no coordinator leads, one account can fill a disk and stop the others' writes. | not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [correct-signature-refused](correct-signature-refused.md) | Three correct forms of a shared key's signature got 403. | fixed |
 | [no-challenge](no-challenge.md) | A request without credentials got 403, where Azure asks for a token. | fixed |
 | [unneeded-part-spoils-token](unneeded-part-spoils-token.md) | A part that Strake does not need spoiled a token or an issuer's key. | fixed |
