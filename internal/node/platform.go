@@ -11,6 +11,7 @@ import (
 	"strake/internal/disk"
 	"strake/internal/host"
 	"strake/internal/rpc"
+	"strake/internal/socket"
 )
 
 // Platform is the machine that a node runs on. Run uses the real one, and tests give RunOn one in memory.
@@ -47,8 +48,10 @@ type Member interface {
 // osPlatform is real sockets, real disks and etcd.
 type osPlatform struct{}
 
-func (osPlatform) Network(secure *tls.Config) rpc.Network       { return rpc.TCP{TLS: secure} }
-func (osPlatform) Listen(addr string) (net.Listener, error)     { return net.Listen("tcp", addr) }
+func (osPlatform) Network(secure *tls.Config) rpc.Network { return rpc.TCP{TLS: secure} }
+func (osPlatform) Listen(addr string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: socket.Prepare}).Listen(context.Background(), "tcp", addr)
+}
 func (osPlatform) OpenDisk(dir string) (disk.FS, error)         { return disk.OS(dir) }
 func (osPlatform) NewMember(config etcd.Config) (Member, error) { return etcd.New(config) }
 func (osPlatform) Uptime() (string, time.Duration)              { return host.Uptime() }

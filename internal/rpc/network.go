@@ -31,7 +31,7 @@ func (TCP) Loops() *loop.Group { return loop.Shared() }
 
 // Listen implements Network.
 func (t TCP) Listen(addr string) (net.Listener, error) {
-	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", addr)
+	listener, err := (&net.ListenConfig{Control: socket.Prepare, KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func (t TCP) Listen(addr string) (net.Listener, error) {
 
 // Dial implements Network. A TLS handshake happens with the first write.
 func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, "tcp", addr)
+	conn, err := (&net.Dialer{Control: socket.Prepare, KeepAliveConfig: keepAlive}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

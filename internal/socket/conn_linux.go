@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"sync"
@@ -46,10 +47,23 @@ func Adopt(original net.Conn) net.Conn {
 	}
 	original.Close()
 	if peer, ok := c.remote.(*net.TCPAddr); ok && peer.IP.IsLoopback() {
-		// There is no congestion to control, and some methods spend much on measuring it.
-		_ = unix.SetsockoptString(c.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		forgoCongestionControl(uintptr(c.fd)) // Its listener may have been for any address.
 	}
 	return c
+}
+
+// Prepare is the Control of a net.Dialer or a net.ListenConfig whose connections will be adopted. A connection that has begun
+// with BBR is paced for good, whatever takes over. That sets a timer for each packet but the first. See journal/loopback-pacing.md.
+func Prepare(_, address string, raw syscall.RawConn) error {
+	if to, err := netip.ParseAddrPort(address); err != nil || !to.Addr().IsLoopback() {
+		return nil
+	}
+	return raw.Control(forgoCongestionControl)
+}
+
+// forgoCongestionControl is for loopback. There is no congestion to control, and some methods spend much on measuring it.
+func forgoCongestionControl(fd uintptr) {
+	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // The connection works without it.
 }
 
 // duplicate returns a descriptor of the same socket that Go's poller knows nothing of.

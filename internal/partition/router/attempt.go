@@ -51,7 +51,7 @@ func (r *Router) attempt(e *execution) outcome {
 // prepare completes the envelope, and returns the time after which the attempt has certainly taken its place or never will.
 func (r *Router) prepare(e *execution) (deadAt time.Time, err error) {
 	l := e.route.link
-	if e.command.Bulk {
+	if e.isBulk() {
 		l.needsBulk.Store(true)
 		r.bulkAttempts.Add(1)
 	}
@@ -81,7 +81,7 @@ func (r *Router) send(e *execution) (*call, *way) {
 		c.round, c.remoteOwner = r.joinRound(e), !w.to.Local()
 		c.head = partition.AppendGroup(c.head, c.round.asked())
 	}
-	if e.command.Bulk {
+	if e.isBulk() {
 		method = bulk
 	}
 	e.envelope.Demand = e.depart(c, r.id)

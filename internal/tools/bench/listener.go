@@ -112,7 +112,7 @@ func (l *listener) connect(stay loop.Stay, now time.Time, timeout time.Duration,
 }
 
 func (l *listener) dial(timeout time.Duration) (*connection, error) {
-	dialer := &net.Dialer{Timeout: timeout}
+	dialer := &net.Dialer{Control: socket.Prepare, Timeout: timeout}
 	conn, err := dialer.Dial("tcp", l.addr)
 	if err != nil {
 		return nil, err
