@@ -46,8 +46,6 @@ type Config struct {
 	CheckAccounts func(context.Context, account.Snapshot) error   // As in auth.Config.
 	AskDecision   func(context.Context) (account.Decision, error) // Likewise.
 
-	Addr string // As in blob.Config.
-
 	Admission *admission.Controller
 
 	// MemoryBytes sizes the room for connections and bodies, within limits of its own.
@@ -100,7 +98,7 @@ func New(config Config) *Frontend {
 	f.server.Meter, f.server.Spans = traffic.NewMeter(f.auth.HasSeen), config.Spans
 	f.indexer, f.packer = objectblob.NewIndexer(executor, config.Log), objectblob.NewPacker(config.Log)
 	f.lake = datalake.New(blob.New(blob.Config{
-		Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: config.Streams, Addr: config.Addr, Encrypted: config.Encrypted, Format: config.Format, Indexer: f.indexer, Packer: f.packer,
+		Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: config.Streams, Encrypted: config.Encrypted, Format: config.Format, Indexer: f.indexer, Packer: f.packer,
 		MemoryBytes: config.MemoryBytes, Hosts: blob.NewHosts(config.BlobHosts, config.AskBlobHosts), Outside: config.Outside,
 	}), executor)
 	return f

@@ -121,7 +121,7 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 	log := p.log.With("role", admin.Frontend)
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
-		Executor: routes, Format: p.format, Clock: p.endpoint.Clock(), Streams: streams, Addr: p.endpoint.Addr(), Encrypted: streams.Encrypted, Admission: p.admission,
+		Executor: routes, Format: p.format, Clock: p.endpoint.Clock(), Streams: streams, Encrypted: streams.Encrypted, Admission: p.admission,
 		TLS: p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
 	config.AskBlobHosts = dashboard.AskBlobHosts(p.leader)

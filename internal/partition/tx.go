@@ -133,9 +133,8 @@ type Tx interface {
 
 	// MayRelay reports whether the server can spare the time to read so many bytes of
 	// blobs for a caller that could read them itself. It never can if they begin in a coded extent,
-	// since it would have to fetch them too, and they would cross the network twice. Nor does it
-	// if that extent has a replica at the caller's address, which may be empty.
-	MayRelay(first stream.ExtentID, bytes int64, caller string) bool
+	// since it would have to fetch them too, and they would cross the network twice.
+	MayRelay(first stream.ExtentID, bytes int64) bool
 
 	// Locate says where spans lie, for a caller that will read them itself. They then last for
 	// stream.HoldDuration, whatever becomes of their rows, and the caller must hold them for any longer.

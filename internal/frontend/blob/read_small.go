@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"strake/internal/buffer"
-	"strake/internal/experiment"
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/stream"
 	"strake/internal/trace"
@@ -16,18 +14,6 @@ import (
 const maxLoopBytes = 256 << 10
 
 var errNotCached = errors.New("this node does not have the bytes in memory")
-
-var near = experiment.New("near")
-
-// readerAddr is for blob.ReadAtNode.
-func readerAddr(s *Service) string {
-	if experiment.Built && near.On() {
-		if s.Format == nil || s.Format.AtLeast(format.V9) {
-			return s.Addr
-		}
-	}
-	return ""
-}
 
 // readSmall reads all of a content that isSmall, and claims memory for the result. It leaves the loops if it may have to wait.
 func readSmall(c *call, content *blob.Content) ([]byte, error) {

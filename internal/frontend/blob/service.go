@@ -45,8 +45,6 @@ type Config struct {
 
 	Encrypted func() bool // Whether all that the cluster stores is. Nil for no.
 
-	Addr string // As other nodes know this one. It may be empty.
-
 	MemoryBytes int64 // The front-end's, if that is known.
 
 	// Hosts are the cluster's Blob endpoints. The source of a copy may name any

@@ -121,37 +121,17 @@ type readArgs struct {
 	target
 	within     Range
 	locateOnly bool
-	reader     string // The address of the caller's node, from format 9. It may be empty.
 }
-
-// What a read asks for. The numbers are part of the wire format.
-const askForBytes, askForPlaces, askAsReader uint8 = 0, 1, 2
 
 func (a *readArgs) code(c *codec) {
 	a.target.code(c)
 	a.within.code(c)
-	ask := askForBytes
-	if a.locateOnly {
-		ask = askForPlaces
-	} else if a.reader != "" {
-		ask = askAsReader
-	}
-	number(c, &ask)
-	a.locateOnly = ask == askForPlaces
-	if ask == askAsReader {
-		text(c, &a.reader)
-	}
+	c.flag(&a.locateOnly)
 }
 
 // Read returns part of a snapshot, or of the blob if that is zero.
 func (r Ref) Read(ctx context.Context, snapshot Ticks, within Range, k Conditions) (*Content, error) {
 	return r.read(ctx, &readArgs{target: target{k, snapshot}, within: within})
-}
-
-// ReadAtNode is Read for a caller on the node with that address. The owner sends no long content of which that node has a replica.
-// It needs format 9, unless the address is empty.
-func ReadAtNode(ctx context.Context, r Ref, addr string, snapshot Ticks, within Range, k Conditions) (*Content, error) {
-	return r.read(ctx, &readArgs{target: target{k, snapshot}, within: within, reader: addr})
 }
 
 // Locate is a Read of everything that returns pieces however few they are.
@@ -218,7 +198,7 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	}
 	pieces = withoutCleared(pieces)
 	content := Content{Status: Status{h.Properties, b.run}, Range: within}
-	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces || within.Len() > alwaysServedBytes && !tx.MayRelay(firstExtent(pieces), within.Len(), args.reader) {
+	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces || within.Len() > alwaysServedBytes && !tx.MayRelay(firstExtent(pieces), within.Len()) {
 		content.Pieces, content.Extents = pieces, tx.Locate(spansOf(pieces))
 	} else if needed := int(within.Len()) + pieceGrowth*usualMessageBytes; 0 < request.ReplyLimit && request.ReplyLimit < needed {
 		return nil, partition.NeedsReplyLimit(needed) // This spares a read of bytes that would not be sent.

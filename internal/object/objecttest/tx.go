@@ -191,7 +191,7 @@ func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byt
 
 func (t *tx) Reserve(int) error { return nil }
 
-func (t *tx) MayRelay(stream.ExtentID, int64, string) bool { return true }
+func (t *tx) MayRelay(stream.ExtentID, int64) bool { return true }
 
 func (t *tx) Locate([]stream.Span) []stream.Extent { return nil }
 

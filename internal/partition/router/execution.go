@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/limits"
 	"strake/internal/loop"
 	"strake/internal/partition"
@@ -85,16 +84,11 @@ func (e *execution) report() {
 
 func (e *execution) writes() bool { return e.command.Effect != partition.Reads }
 
-var lane = experiment.New("lane")
-
 // isBulk reports whether the request or its reply may be long. Any other shares the writes of the data lane.
 func (e *execution) isBulk() bool {
 	const shortBytes = 40 << 10
 	request := &e.envelope.Request
-	if experiment.Built && lane.On() {
-		return e.command.Bulk && (request.ReplyLimit == 0 || request.ReplyLimit+request.Size() > shortBytes)
-	}
-	return e.command.Bulk
+	return e.command.Bulk && (request.ReplyLimit == 0 || request.ReplyLimit+request.Size() > shortBytes)
 }
 
 func (e *execution) inquires() bool { return e.command == partition.Resolve }

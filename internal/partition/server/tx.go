@@ -373,9 +373,8 @@ func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byt
 	return dst, err
 }
 
-func (t *tx) MayRelay(first stream.ExtentID, bytes int64, caller string) bool {
-	streams := t.r.server.config.Streams
-	return streams.CodeOf(first) == stream.NoCode && !streams.HasReplicaAt(first, caller) && t.r.server.relay.AllowN(time.Now(), int(bytes))
+func (t *tx) MayRelay(first stream.ExtentID, bytes int64) bool {
+	return t.r.server.config.Streams.CodeOf(first) == stream.NoCode && t.r.server.relay.AllowN(time.Now(), int(bytes))
 }
 
 // Locate fails the command if the collector or a handover has overtaken it. An extent that was unlisted

@@ -34,9 +34,3 @@ func (c *Client) ReadIfCached(dst []byte, span stream.Span, offset, length int64
 	c.counters.reads.Add(1)
 	return longer, true
 }
-
-// HasReplicaAt reports whether an extent was last heard to have a replica on the node with that address.
-func (c *Client) HasReplicaAt(id stream.ExtentID, addr string) bool {
-	extent := c.locations.get(id)
-	return extent != nil && slices.ContainsFunc(extent.replicas, func(r replica) bool { return r.peer.Addr() == addr })
-}
