@@ -8,6 +8,8 @@ import (
 
 	"strake/internal/frontend/credential"
 	"strake/internal/frontend/rest"
+	"strake/internal/loop"
+	"strake/internal/prefetch"
 )
 
 var (
@@ -60,6 +62,7 @@ func (a *Authorizer) record(r *rest.Request, grant Grant) {
 			c.signature, version.LapsesAt = grant.token, grant.token.lapsesAt
 		}
 		c.Source = c
+		loop.StayOf(r.Context()).Uses(prefetch.Of(c))
 		a.add(r, &c.Credential, version)
 	}
 	if grant.roles != nil {

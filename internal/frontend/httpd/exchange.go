@@ -40,6 +40,8 @@ type Exchange struct {
 	download    download
 	claims      claims
 	guards      guards
+
+	usualHeaders [12]Field // The memory of Headers, unless there are more. It lies here so that it is fetched with the rest.
 }
 
 // exchange reads a request that has begun to arrive, and answers it. It reports
@@ -74,9 +76,9 @@ func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 
 // reset assigns no literal with fields, which would be built in the caller's frame and then copied.
 func (x *Exchange) reset(s *Server, c *conn) {
-	headers, holds := x.Headers[:0], x.claims.holds[:0]
+	holds := x.claims.holds[:0]
 	*x = Exchange{}
-	x.Headers, x.claims.holds = headers, holds
+	x.Headers, x.claims.holds = x.usualHeaders[:0], holds
 	x.server, x.conn, x.Peer, x.TLS = s, c, c.peer, s.tls != nil
 }
 

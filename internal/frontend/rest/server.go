@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/time/rate"
 
@@ -22,8 +23,6 @@ import (
 const (
 	logLinesPerSecond = 2
 	logBurstLines     = 20
-
-	usualHeaders = 8 // Of a response.
 )
 
 // Server has the three services answer the requests of an HTTP server.
@@ -48,6 +47,8 @@ type call struct {
 	request  Request
 	response Response
 	counted  traffic.Request
+
+	usualHeaders [8]header // The memory of the response's, unless it has more.
 }
 
 // NewServer makes a server.
@@ -70,7 +71,7 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	s.begin(r, service.Kind, x)
 	r.takeHostFrom(x.Target)
 	r.state.stay.Uses(prefetch.Of(c))
-	r.state.stay.Uses(prefetch.OfSlice(w.headers[:min(cap(w.headers), usualHeaders)]))
+	w.headers = c.usualHeaders[:0]
 	service = service.Addressed(r)
 	r.Service = service.Kind
 	if x.Malformed != nil {
@@ -100,10 +101,11 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 
 // begin makes r the request of x. It assigns no literal with fields, which would be built on the stack and then copied.
 func (s *Server) begin(r *Request, service Kind, x *httpd.Exchange) {
-	var id [GUIDBytes]byte
+	state := newState(x.TimeLimitFromArrival(), x.Client(), x.Reservation())
+	id := s.appendRequestID(state.id[:0])
 	params := r.Params[:0]
 	*r = Request{}
-	r.Service, r.Method, r.Version, r.ID = service, x.Method, LatestVersion, string(s.appendRequestID(id[:0]))
+	r.Service, r.Method, r.Version, r.ID = service, x.Method, LatestVersion, unsafe.String(&id[0], len(id))
 	r.Headers, r.Params, r.ContentLength, r.Peer, r.TLS = x.Headers, params, x.ContentLength, s.TrustedProxies.Client(x.Peer, x.Headers), x.TLS
-	r.exchange, r.state, r.body = x, newState(x.TimeLimitFromArrival(), x.Client(), x.Reservation()), x.Body()
+	r.exchange, r.state, r.body = x, state, x.Body()
 }

@@ -24,6 +24,7 @@ type State struct {
 	Trace       *trace.Request     // Where its time has gone.
 
 	stay loop.Stay
+	id   [GUIDBytes]byte // The memory of Request.ID, which is so fetched with the rest.
 }
 
 // Stay is for loop.StayOf. It is still this request's after the Client has gone on to another.

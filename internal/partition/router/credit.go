@@ -32,6 +32,7 @@ type window struct {
 
 // supersede ends a route, and wakes all its requests.
 func (r *route) supersede() {
+	r.ended.Store(true)
 	close(r.superseded)
 	for class := range r.windows {
 		if w := r.windows[class].Load(); w != nil {
