@@ -27,7 +27,6 @@ type connection struct {
 	frames frameReader // The reader's own.
 
 	// The writer's own.
-	wroteAt        time.Time
 	sending        sendQueue
 	pieces, unsent net.Buffers // Of sending. The second lies in the first.
 	turn           net.Buffers
@@ -100,14 +99,13 @@ func (c *connection) holdBack() bool {
 }
 
 // write makes at most one write, of all the frames that have gathered.
-func (c *connection) write(now time.Time) {
+func (c *connection) write(time.Time) {
 	if !c.flush() {
 		return
 	}
-	if len(c.unsent) == 0 && (c.holds(now) || !c.takeFrames()) {
+	if len(c.unsent) == 0 && !c.takeFrames() {
 		return
 	}
-	c.wroteAt = now
 	if err := c.stream.TryWrite(c.nextTurn()); err != nil {
 		c.fail(err)
 	} else if c.flush() && (len(c.unsent) > 0 || c.finishFrames()) {

@@ -175,7 +175,6 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 	}
 	out := new(outbox)
 	var named string
-	var peer *Peer
 	var branch Branch
 	known := unannouncedFormat
 	fromNode := false
@@ -183,11 +182,6 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 	c.receive = func(f frame) {
 		if e.Identity().admit(caller) != nil { // We have learnt our incarnation since the greeting.
 			conn.Close()
-			return
-		}
-		if f.tag&answerMask == answerTag {
-			f.tag &^= answerTag
-			peer.links[Data].Load().receive(f)
 			return
 		}
 		e.observe(&f)
@@ -201,10 +195,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 		}
 		switch {
 		case f.tag == pingTag:
-			out.open.Add(1)
 			call.Reply(nil)
-		case f.tag == callerTag:
-			peer = e.Peer(string(f.body))
 		case f.tag == nameTag:
 			named = string(f.body)
 		case f.tag == branchTag:
@@ -218,8 +209,6 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 		case f.tag&nameTag != 0 && e.checkName(named) != nil:
 			call.Fail(e.checkName(named))
 		default:
-			call.out = returnPath(peer, out)
-			call.out.open.Add(1)
 			e.dispatch(f.tag&^nameTag, call, f.body)
 		}
 	}
