@@ -21,8 +21,8 @@ func (c *conn) ConnectedAfter() time.Time { return c.connectedAfter }
 func (c *conn) Delivered() (written, acknowledged int64) {
 	c.writing.turn.Lock()
 	defer c.writing.turn.Unlock()
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.closed.Load() {
 		return c.written + int64(len(c.backlog)), 0
 	}
@@ -35,8 +35,8 @@ func (c *conn) PeerClosed() <-chan struct{} { return c.peerClosed }
 
 // ProbePeerClosed implements Origin.
 func (c *conn) ProbePeerClosed() bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.closed.Load() {
 		return true
 	}
@@ -80,8 +80,8 @@ func (c *conn) afterRead(n int, emptied bool, began time.Duration) {
 	if !c.arrivals.wantsBacklog(began) {
 		return
 	}
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.closed.Load() {
 		return
 	}

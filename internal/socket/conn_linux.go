@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"strake/internal/loop"
 	"strake/internal/prefetch"
+	"strake/internal/wait"
 )
 
 const maxGathered = 16
@@ -99,7 +99,9 @@ type conn struct {
 	backlog  []byte // What the kernel had no room for when the writer could not wait.
 	gathered []byte // Nil unless writes are being gathered.
 
-	mu sync.RWMutex // Shared by system calls, so that Close cannot free fd under them.
+	// mu is held for each system call, so that Close cannot free fd under it. A read and a write would
+	// wait for each other in the kernel anyway, and the loop that slept there would lose its core.
+	mu wait.SpinMutex
 	fd int
 }
 
@@ -127,8 +129,8 @@ func (c *conn) BeforeWaiting(read, write func() (waited bool)) {
 func (c *conn) Memory() prefetch.Region { return prefetch.Of(c) }
 
 func (c *conn) limitUnsent(bytes int) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if !c.closed.Load() {
 		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // The connection works without it.
 	}
@@ -136,8 +138,8 @@ func (c *conn) limitUnsent(bytes int) {
 
 // call makes a system call that cannot block.
 func (c *conn) call(trap uintptr, argument unsafe.Pointer, count, flags int) (int, error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.closed.Load() {
 		return 0, net.ErrClosed
 	}
@@ -288,8 +290,8 @@ func (c *conn) Close() error {
 
 // CloseWrite is net.TCPConn's.
 func (c *conn) CloseWrite() error {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.closed.Load() {
 		return c.failure("close", net.ErrClosed)
 	}
