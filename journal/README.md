@@ -126,6 +126,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [full-size](full-size.md) | A program sets up and judges the main job and its three failures on real machines, with no commands sent between them. |
 | [honest-load](honest-load.md) | The load generator reports its own state and its slowest requests, and a run with a sick generator is void. |
 | [cheap-generator](cheap-generator.md) | The load generator parses answers in place and holds no buffer while it waits. Over half of what is left is the kernel's. |
+| [peer-writes](peer-writes.md) | Holding writes to peers saves 4 to 8% but lengthens waits, and sharing a connection saves 2%. Neither was kept. |
+| [loopback-pacing](loopback-pacing.md) | A loopback connection that begins with BBR is paced for good, which cost 7% of a get of 64 KiB. |
 | [frontend-tier](frontend-tier.md) | Every node is a front-end up to 100 nodes, and a larger cluster has about 100. |
 | [limits](limits.md) | Eight open bugs need a lost majority, only two racks or a bounded resource, and are stated as limits. |
 | [sharing-packets](sharing-packets.md) | Load is gathered on few owners. One exchange a round trip with the replicas saved a sixth of the CPU, but lengthened the waits, and was removed. |
