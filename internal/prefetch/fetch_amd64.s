@@ -17,6 +17,23 @@ next:
 done:
 	RET
 
+// func fetchToRead(from, to uintptr)
+TEXT ·fetchToRead(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), AX
+	MOVQ to+8(FP), BX
+	ANDQ $-64, AX
+	SUBQ AX, BX
+	JLE  done
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	SUBQ       $64, BX
+	JGT        next
+
+done:
+	RET
+
 // func goroutine() uintptr
 TEXT ·goroutine(SB), NOSPLIT, $0-8
 	MOVQ (TLS), AX

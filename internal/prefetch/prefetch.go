@@ -42,3 +42,6 @@ func (r Region) As(bytes uintptr) Region { return Region{r.from, uint16(bytes)} 
 
 // Fetch does not wait. It takes the memory from other cores' caches, as a write would, so it does not suit what they share.
 func (r Region) Fetch() { fetch(r.from, r.from+uintptr(r.bytes)) }
+
+// FetchToRead is Fetch for memory that never changes, and that other cores may keep too.
+func (r Region) FetchToRead() { fetchToRead(r.from, r.from+uintptr(r.bytes)) }

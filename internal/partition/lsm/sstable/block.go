@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 
 	"strake/internal/compress"
+	"strake/internal/experiment"
+	"strake/internal/prefetch"
 	"strake/internal/wire"
 )
 
@@ -124,8 +126,72 @@ func (r *blockReader) take(from *[]byte, n uint64) []byte {
 
 func (r *blockReader) fail() { *r = blockReader{corrupt: true} }
 
+// seek passes the rows below key without rebuilding their keys, and takes the next, whose key is key[:shared] and then suffix.
+// The row before had matched bytes in common with key, and was below it.
+func (r *blockReader) seek(key []byte, matched int) (shared int, suffix, value []byte, found bool) {
+	headers, at, valueAt := r.headers, 0, 0
+	for at < len(headers) {
+		var length, size int
+		shared, at = headerField(headers, at)
+		length, at = headerField(headers, at)
+		start := at
+		size, at = headerField(headers, at+length)
+		valueEnd := valueAt + max(size-1, 0)
+		if at > len(headers) || valueEnd > len(r.values) {
+			r.fail()
+			return 0, nil, nil, false
+		}
+		if shared <= matched { // Otherwise it differs from key just as the row before did.
+			suffix = headers[start : start+length : start+length]
+			rest := key[shared:]
+			common := SharedPrefix(suffix, rest)
+			if common == len(rest) || common < len(suffix) && suffix[common] > rest[common] {
+				if size > 0 {
+					value = r.values[valueAt:valueEnd:valueEnd]
+				}
+				r.headers, r.values = headers[at:], r.values[valueEnd:]
+				return shared, suffix, value, true
+			}
+			matched = shared + common
+		}
+		valueAt = valueEnd
+	}
+	*r = blockReader{}
+	return 0, nil, nil, false
+}
+
+// headerField reads a number. If there is none, the next place is past the end.
+func headerField(headers []byte, at int) (field, next int) {
+	for shift := 0; at < len(headers) && shift < 32; shift += 7 {
+		b := headers[at]
+		field, at = field|int(b&0x7f)<<shift, at+1
+		if b < 0x80 {
+			return field, at
+		}
+	}
+	return 0, len(headers) + 1
+}
+
+func searchBlockQuickly(block, key []byte) (value []byte, found bool, err error) {
+	r := readBlock(block)
+	prefetch.OfSlice(r.headers).FetchToRead()
+	shared, suffix, value, found := r.seek(key, 0)
+	if r.corrupt {
+		return nil, false, ErrCorrupt
+	}
+	if !found || !bytes.Equal(suffix, key[shared:]) {
+		return nil, false, nil
+	}
+	return value, true, nil
+}
+
+var quickSeeks = experiment.New("quick-seeks")
+
 // searchBlock finds key without rebuilding the keys before it.
 func searchBlock(block, key []byte) (value []byte, found bool, err error) {
+	if experiment.Built && quickSeeks.On() {
+		return searchBlockQuickly(block, key)
+	}
 	r := readBlock(block)
 	var matched uint64 // How much of key the row before had; that row was below key.
 	for r.more() {

@@ -5,7 +5,9 @@ import (
 	"context"
 
 	"strake/internal/buffer"
+	"strake/internal/experiment"
 	"strake/internal/partition/keys"
+	"strake/internal/prefetch"
 )
 
 // A read costs far more than its bytes, so a scan's first takes in a page of rows, if its interval
@@ -95,9 +97,33 @@ func (c *Cursor) Seek(key []byte) bool {
 		}
 		c.blockNumber, c.rows = number-1, blockReader{}
 	}
+	if experiment.Built && quickSeeks.On() {
+		return c.seekQuickly(key)
+	}
+	return c.seekSlowly(key)
+}
+
+//go:noinline
+func (c *Cursor) seekSlowly(key []byte) bool {
 	for c.Next() {
 		if bytes.Compare(c.key, key) >= 0 {
 			return true
+		}
+	}
+	return false
+}
+
+func (c *Cursor) seekQuickly(key []byte) bool {
+	for c.rows.more() || c.nextBlock() {
+		prefetch.OfSlice(c.rows.headers).FetchToRead()
+		shared, suffix, value, found := c.rows.seek(key, SharedPrefix(c.key, key))
+		if found {
+			c.key, c.value, c.hasKey = append(append(c.key[:0], key[:shared]...), suffix...), value, true
+			return len(c.end) == 0 || bytes.Compare(c.key, c.end) < 0
+		}
+		if c.rows.corrupt {
+			c.err = c.table.describe(ErrCorrupt)
+			break
 		}
 	}
 	return false
