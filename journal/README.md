@@ -44,6 +44,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 
 | entry | what it decided |
 | --- | --- |
+| [cheaper-lookups](cheaper-lookups.md) | A seek passes a block's rows without building their keys. Fetching filters together, and keeping a Huffman code between batches, gained too little. |
 | [engine](engine.md) | Each range has an LSM tree and a table format of our own, not Pebble's. |
 | [range-parts](range-parts.md) | A range connects parts that own their state, and one lock gives the log's order. |
 | [lone-writes](lone-writes.md) | A write that spans partition keys is found out as it runs, and the manager's confirmation does not count as hearing a clock. |

@@ -32,3 +32,12 @@ That version also paced itself by rests. The steps now go to the [disk's schedul
 ## What is left
 
 `reclaimer.removeFile` shortens a replica's file in steps without syncing them. By the table above, those steps may reach the disk together whenever nothing else makes the file system commit. That has not been measured.
+
+**A crash between those steps harms nothing.** It leaves the file gone, whole, or shorter than its name says, and a start calls the last of these damaged. A file becomes garbage in three ways:
+
+- *The manager deleted it.* Whatever comes back is a replica of an extent that nobody refers to, as it would be had the crash come before the first step.
+- *A copy replaced it.* The copy's name is synced first, and has the higher generation, so a start keeps the copy and removes the rest again.
+- *Another disk has a better one.* That one was durable before this was given up, and a damaged replica never supplants it.
+
+`TestACrashAsAReplacedFileIsRemovedLeavesAWholeReplica` was added for the second. No test of a crash had had a replaced file that was long enough to be shortened.
+Five mutations now break these steps and those of segments, and each is noticed by the package's own tests.

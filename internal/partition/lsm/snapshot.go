@@ -3,7 +3,6 @@ package lsm
 import (
 	"context"
 
-	"strake/internal/experiment"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm/sstable"
 )
@@ -57,36 +56,6 @@ func (s *Snapshot) Get(key []byte) (value []byte, found bool, err error) {
 			return value, value != nil, nil
 		}
 	}
-	if experiment.Built && filtersTogether.On() {
-		return s.getTogether(key, hash)
-	}
-	return s.getInTurn(key, hash)
-}
-
-var filtersTogether = experiment.New("filters-together")
-
-func (s *Snapshot) getTogether(key []byte, hash uint64) (value []byte, found bool, err error) {
-	var few [16]*window
-	windows := few[:0]
-	for _, r := range s.view.runs {
-		if w := r.windowAt(key); w != nil {
-			windows = append(windows, w)
-			w.table.Expect(key, hash)
-		}
-	}
-	for _, w := range windows {
-		if value, found, err := w.table.Get(s.ctx, key, hash); found || err != nil {
-			if w.outside.isPointer(value) {
-				value, err = s.tree.values.get(s.ctx, w.outside, key, value)
-				return value, err == nil, err
-			}
-			return w.outside.untagged(value), value != nil, err
-		}
-	}
-	return nil, false, nil
-}
-
-func (s *Snapshot) getInTurn(key []byte, hash uint64) (value []byte, found bool, err error) {
 	for _, r := range s.view.runs {
 		if w := r.windowAt(key); w != nil {
 			if value, found, err := w.table.Get(s.ctx, key, hash); found || err != nil {

@@ -2,10 +2,9 @@ package sstable
 
 import (
 	"bytes"
-	"encoding/binary"
+	"math"
 
 	"strake/internal/compress"
-	"strake/internal/experiment"
 	"strake/internal/prefetch"
 	"strake/internal/wire"
 )
@@ -90,62 +89,38 @@ type blockReader struct {
 
 func readBlock(block []byte) blockReader {
 	r := wire.NewReader(block)
-	return blockReader{headers: r.Bytes(), values: r.Rest(), corrupt: r.Err() != nil}
+	rows := blockReader{headers: r.Bytes(), values: r.Rest(), corrupt: r.Err() != nil}
+	prefetch.OfSlice(rows.headers).FetchToRead()
+	return rows
 }
 
 func (r *blockReader) more() bool { return len(r.headers) > 0 }
 
-func (r *blockReader) next() (shared uint64, suffix, value []byte) {
-	shared = r.uint()
-	suffix = r.take(&r.headers, r.uint())
-	if size := r.uint(); size > 0 {
-		value = r.take(&r.values, size-1)
-	}
-	return shared, suffix, value
+// next takes a row, whose key is so many bytes of the one before and then suffix.
+func (r *blockReader) next() (shared int, suffix, value []byte, found bool) {
+	return r.seek(nil, math.MaxInt)
 }
 
-func (r *blockReader) uint() uint64 {
-	v, n := binary.Uvarint(r.headers)
-	if n <= 0 {
-		r.fail()
-		return 0
-	}
-	r.headers = r.headers[n:]
-	return v
-}
-
-func (r *blockReader) take(from *[]byte, n uint64) []byte {
-	if n > uint64(len(*from)) {
-		r.fail()
-		return nil
-	}
-	taken := (*from)[:n:n]
-	*from = (*from)[n:]
-	return taken
-}
-
-func (r *blockReader) fail() { *r = blockReader{corrupt: true} }
-
-// seek passes the rows below key without rebuilding their keys, and takes the next, whose key is key[:shared] and then suffix.
-// The row before had matched bytes in common with key, and was below it.
+// seek takes the first row at or after key, without rebuilding the keys before it. The row that was taken
+// last had matched bytes in common with key, so the new one's first shared bytes are those of key too.
 func (r *blockReader) seek(key []byte, matched int) (shared int, suffix, value []byte, found bool) {
 	headers, at, valueAt := r.headers, 0, 0
 	for at < len(headers) {
 		var length, size int
 		shared, at = headerField(headers, at)
 		length, at = headerField(headers, at)
-		start := at
+		suffixAt := at
 		size, at = headerField(headers, at+length)
 		valueEnd := valueAt + max(size-1, 0)
 		if at > len(headers) || valueEnd > len(r.values) {
-			r.fail()
+			*r = blockReader{corrupt: true}
 			return 0, nil, nil, false
 		}
 		if shared <= matched { // Otherwise it differs from key just as the row before did.
-			suffix = headers[start : start+length : start+length]
-			rest := key[shared:]
+			suffix = headers[suffixAt:][:length:length]
+			rest := key[min(shared, len(key)):]
 			common := SharedPrefix(suffix, rest)
-			if common == len(rest) || common < len(suffix) && suffix[common] > rest[common] {
+			if common == len(rest) || common < length && suffix[common] > rest[common] {
 				if size > 0 {
 					value = r.values[valueAt:valueEnd:valueEnd]
 				}
@@ -156,7 +131,7 @@ func (r *blockReader) seek(key []byte, matched int) (shared int, suffix, value [
 		}
 		valueAt = valueEnd
 	}
-	*r = blockReader{}
+	r.headers = nil
 	return 0, nil, nil, false
 }
 
@@ -172,46 +147,14 @@ func headerField(headers []byte, at int) (field, next int) {
 	return 0, len(headers) + 1
 }
 
-func searchBlockQuickly(block, key []byte) (value []byte, found bool, err error) {
-	r := readBlock(block)
-	prefetch.OfSlice(r.headers).FetchToRead()
-	shared, suffix, value, found := r.seek(key, 0)
-	if r.corrupt {
-		return nil, false, ErrCorrupt
-	}
-	if !found || !bytes.Equal(suffix, key[shared:]) {
-		return nil, false, nil
-	}
-	return value, true, nil
-}
-
-var quickSeeks = experiment.New("quick-seeks")
-
-// searchBlock finds key without rebuilding the keys before it.
 func searchBlock(block, key []byte) (value []byte, found bool, err error) {
-	if experiment.Built && quickSeeks.On() {
-		return searchBlockQuickly(block, key)
-	}
 	r := readBlock(block)
-	var matched uint64 // How much of key the row before had; that row was below key.
-	for r.more() {
-		shared, suffix, value := r.next()
-		if r.corrupt || shared < matched {
-			break
-		}
-		if shared > matched {
-			continue // It differs from key just as the row before did.
-		}
-		rest := key[matched:]
-		if order := bytes.Compare(suffix, rest); order == 0 {
-			return value, true, nil
-		} else if order > 0 {
-			break
-		}
-		matched += uint64(SharedPrefix(suffix, rest))
-	}
-	if r.corrupt {
+	shared, suffix, value, found := r.seek(key, 0)
+	switch {
+	case r.corrupt:
 		return nil, false, ErrCorrupt
+	case found && bytes.Equal(suffix, key[shared:]):
+		return value, true, nil
 	}
 	return nil, false, nil
 }

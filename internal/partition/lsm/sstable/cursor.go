@@ -5,9 +5,7 @@ import (
 	"context"
 
 	"strake/internal/buffer"
-	"strake/internal/experiment"
 	"strake/internal/partition/keys"
-	"strake/internal/prefetch"
 )
 
 // A read costs far more than its bytes, so a scan's first takes in a page of rows, if its interval
@@ -97,25 +95,7 @@ func (c *Cursor) Seek(key []byte) bool {
 		}
 		c.blockNumber, c.rows = number-1, blockReader{}
 	}
-	if experiment.Built && quickSeeks.On() {
-		return c.seekQuickly(key)
-	}
-	return c.seekSlowly(key)
-}
-
-//go:noinline
-func (c *Cursor) seekSlowly(key []byte) bool {
-	for c.Next() {
-		if bytes.Compare(c.key, key) >= 0 {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *Cursor) seekQuickly(key []byte) bool {
 	for c.rows.more() || c.nextBlock() {
-		prefetch.OfSlice(c.rows.headers).FetchToRead()
 		shared, suffix, value, found := c.rows.seek(key, SharedPrefix(c.key, key))
 		if found {
 			c.key, c.value, c.hasKey = append(append(c.key[:0], key[:shared]...), suffix...), value, true
@@ -135,8 +115,8 @@ func (c *Cursor) Next() bool {
 	if !c.rows.more() && !c.nextBlock() {
 		return false
 	}
-	shared, suffix, value := c.rows.next()
-	if c.rows.corrupt || shared > uint64(len(c.key)) || c.hasKey && bytes.Compare(suffix, c.key[shared:]) <= 0 {
+	shared, suffix, value, found := c.rows.next()
+	if !found || shared > len(c.key) || c.hasKey && bytes.Compare(suffix, c.key[shared:]) <= 0 {
 		c.err = c.table.describe(ErrCorrupt)
 		return false
 	}

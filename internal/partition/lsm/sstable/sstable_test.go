@@ -11,6 +11,7 @@ import (
 
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm/cache"
+	"strake/test/must"
 )
 
 // oneTable is a Store with room for one table.
@@ -75,6 +76,63 @@ func TestManySectionsOfAwkwardKeys(t *testing.T) {
 			}
 			if string(c.Key()) != sorted[i] || !same(c.Value(), rows[sorted[i]]) {
 				t.Fatalf("scan %s: got %q, want %q", within, c.Key(), sorted[i])
+			}
+		}
+	}
+}
+
+func TestACursorThatSeeksAgainAndAgainLandsOnEachRowAndNeverGoesBack(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		anyKey := func() []byte {
+			key := bytes.Repeat([]byte("k"), 130*random.IntN(2)) // A length of two bytes.
+			for range random.IntN(7) {
+				key = append(key, "\x00a\xff"[random.IntN(3)])
+			}
+			return key
+		}
+		rows := map[string][]byte{}
+		for range 400 {
+			key := anyKey()
+			rows[string(key)] = key[:random.IntN(len(key)+1)]
+		}
+		sorted, store := slices.Sorted(maps.Keys(rows)), &oneTable{}
+		b := (&Storage{Store: store, Cache: cache.New(0)}).NewBuilder(0)
+		b.SkipCompression = true
+		for _, key := range sorted {
+			b.Add([]byte(key), rows[key], false)
+		}
+		table := must.Get(b.Finish(t.Context()))
+		b.Close()
+		damaged := seed%2 == 1
+		for i := 0; damaged && i < 20; i++ {
+			store.bytes[random.IntN(len(store.bytes)/2)] = byte(random.Uint32())
+		}
+
+		var targets [][]byte
+		for range 100 {
+			targets = append(targets, anyKey())
+		}
+		slices.SortFunc(targets, bytes.Compare)
+		var c Cursor
+		c.Reset(t.Context(), table, nil, Access{})
+		for i, target := range targets {
+			if i > 0 && bytes.Compare(target, c.Key()) <= 0 {
+				continue
+			}
+			want, _ := slices.BinarySearch(sorted, string(target))
+			more := c.Seek(target)
+			if more && random.IntN(4) == 0 {
+				more, want = c.Next(), want+1
+			}
+			if more && bytes.Compare(c.Key(), target) < 0 {
+				t.Fatalf("seed %d: a seek of %q went back to %q", seed, target, c.Key())
+			}
+			if !damaged && (more != (want < len(sorted)) || more && (string(c.Key()) != sorted[want] || !bytes.Equal(c.Value(), rows[sorted[want]]))) {
+				t.Fatalf("seed %d: a seek of %q gave %t, %q and %v", seed, target, more, c.Key(), c.Err())
+			}
+			if !more {
+				break
 			}
 		}
 	}

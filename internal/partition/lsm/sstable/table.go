@@ -8,7 +8,6 @@ import (
 	"strake/internal/buffer"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm/cache"
-	"strake/internal/prefetch"
 	"strake/internal/wait"
 )
 
@@ -41,15 +40,6 @@ func (t *Table) Get(ctx context.Context, key []byte, hash uint64) (value []byte,
 		}
 	}
 	return t.search(block, key)
-}
-
-// Expect has the processor fetch what a Get of key will first wait for. It reads nothing from the store.
-func (t *Table) Expect(key []byte, hash uint64) {
-	if d := t.root.Peek(); d != nil {
-		if s := d.sections[d.find(key)].Peek(); s != nil {
-			prefetch.Of(s.filter.line(hash)).FetchToRead()
-		}
-	}
 }
 
 // getUncached keeps nothing of the block but a copy of the value.
