@@ -21,6 +21,9 @@ const (
 
 	// A generator may have this many seconds of its requests in flight, so that a stuck range delays no other.
 	secondsInFlight = 10
+
+	// The depots begin as the balancer would leave a cluster that had long had this load. A run is too short for it to get there.
+	requestsPerOwner, rangesPerOwner, leastOwners = 2000, 4, 4
 )
 
 // load is when one of several generators sends its requests.
@@ -53,7 +56,9 @@ func (m *machine) fillLoad() bench.Options {
 func (m *machine) servers() int { return len(m.client.Cluster.With(admin.Partition)) }
 
 func (m *machine) splitDepots(ctx context.Context) error {
-	return m.split(ctx, m.depotsLoad(0), cmp.Or(m.ranges, m.servers()))
+	o := m.depotsLoad(0)
+	o.Owners = min(m.servers(), cmp.Or(m.owners, max(leastOwners, m.rate/requestsPerOwner)))
+	return m.split(ctx, o, rangesPerOwner*o.Owners)
 }
 
 func (m *machine) splitBlobs(ctx context.Context) error {

@@ -22,7 +22,7 @@ type settings struct {
 	dir, dataDir, outDir    string
 
 	seed                 uint64
-	rate, depots, ranges int
+	rate, depots, owners int
 	spares, port         int
 	fillMiB              int
 	attemptTimeout       time.Duration
@@ -58,7 +58,7 @@ func (s *settings) declare(f *flag.FlagSet) {
 	f.Uint64Var(&s.seed, "seed", 1, "names the run's data; each run on one cluster needs another")
 	f.IntVar(&s.rate, "rate", 150_000, "requests a second, from all generators together")
 	f.IntVar(&s.depots, "depots", 12_000, "how many depots")
-	f.IntVar(&s.ranges, "ranges", 0, "how many ranges the depots begin with (default one for each partition server)")
+	f.IntVar(&s.owners, "owners", 0, "how many servers the depots' ranges begin on (default one for each 2,000 requests a second)")
 	f.IntVar(&s.spares, "spares", 0, "how many generators offer no load to the cluster; they are those that did worst in the step reference")
 	f.IntVar(&s.port, "port", 15000, "the first of three ports, for the reference program and the roll calls")
 	f.IntVar(&s.fillMiB, "fill", 2560, "the MiB of blobs for each storage node")

@@ -35,7 +35,7 @@ func (o *Options) AimAt(client *admin.Client) (err error) {
 	o.Account, o.ServerUsage = client.Cluster.Account, LocalUsage(pidFiles)
 	if o.Presplit == nil {
 		o.Presplit = func(ctx context.Context, cuts Cuts) error {
-			return client.Scatter(ctx, client.Cluster.Account, cuts.keys())
+			return client.ScatterAmong(ctx, client.Cluster.Account, cuts.keys(), o.Owners)
 		}
 	}
 	if o.Key, err = base64.StdEncoding.DecodeString(client.Cluster.Key); err != nil {

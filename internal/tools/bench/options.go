@@ -44,6 +44,7 @@ type Options struct {
 	// Presplit, if set, is given names that divide the load into Ranges equal parts.
 	Presplit func(context.Context, Cuts) error
 	Ranges   int
+	Owners   int // AimAt gives the ranges to so many servers, or to all if it is zero.
 
 	// Timed, if set, is told when each stage's timed part begins.
 	Timed func(from time.Time)
