@@ -59,6 +59,8 @@ uses one from strake up --allow-faults. The faults follow from --seed, and are:
 With seven racks or more, blobs are erasure coded all the while, and are read back at the end
 without the fragments of as many racks as the code has parities.
 
+In a cluster of its own, it also replaces the master key again and again, and searches the disks for plaintext.
+
 With --faults none it only records and checks, and so suits any cluster, whoever harms it.
 The first interrupt ends the load, and what has been recorded is checked.`, listFaults()),
 		Args: cobra.NoArgs,
@@ -188,7 +190,7 @@ func (c *chaosFlags) resolve() (err error) {
 func (c *chaosFlags) run(ctx context.Context) (report *chaos.Report, err error) {
 	starts := c.dir == "" && len(c.connections) == 0
 	if starts {
-		c.dir = filepath.Join(c.out, "cluster")
+		c.dir, c.Encryption = filepath.Join(c.out, "cluster"), true
 	}
 	dir, shape := c.dir, c.shape
 	for _, client := range []**admin.Client{&c.Admin, &c.Second}[:c.sites] {

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,9 +16,6 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
-
-// masterKeyTimeout outlasts a coordinator's wait for the command that fetches its keys.
-const masterKeyTimeout = 40 * time.Second
 
 func encryptionCommand() *cobra.Command {
 	on := &cobra.Command{Use: "on", Short: "Encrypt a cluster that is not, and all that it holds, while it serves", Args: cobra.NoArgs}
@@ -39,7 +33,7 @@ one to DIR/` + node.MasterKeyFile + `. If the coordinators run elsewhere, copy t
 func turnEncryptionOn(cmd *cobra.Command, client *admin.Client, _ []string) error {
 	state, err := describeEncryption(cmd.Context(), client)
 	if err == nil && state.MasterKey == "" {
-		err = useNewMasterKey(cmd, client, "")
+		err = useNewMasterKey(cmd, client)
 	}
 	if err != nil {
 		return err
@@ -55,7 +49,7 @@ func rotateMasterKey(cmd *cobra.Command, client *admin.Client, _ []string) error
 	if state.MasterKey == "" {
 		return errNotEncrypted
 	}
-	if err := useNewMasterKey(cmd, client, state.MasterKey); err != nil {
+	if err := useNewMasterKey(cmd, client); err != nil {
 		return err
 	}
 	return showEncryption(cmd, client, nil)
@@ -70,35 +64,10 @@ func describeEncryption(ctx context.Context, client *admin.Client) (stream.Encry
 	return stream.DescribeEncryption.Call(ctx, client.Leader, rpc.None{})
 }
 
-// useNewMasterKey changes nothing in the cluster until every coordinator has shown that it has the key.
-func useNewMasterKey(cmd *cobra.Command, client *admin.Client, inUse string) error {
-	ctx := cmd.Context()
-	held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, client.Leader, rpc.None{})
-	var id string
-	if err == nil && held[0] != inUse {
-		id = held[0]
-	} else if id, err = local.AddMasterKey(client.Cluster, inUse); err != nil {
-		return fmt.Errorf("the coordinators have no newer master key, and none can be made for them: %w", err)
-	} else {
+func useNewMasterKey(cmd *cobra.Command, client *admin.Client) error {
+	inDirectory, err := local.UseNewMasterKey(cmd.Context(), client)
+	if inDirectory && err == nil {
 		tellToKeepMasterKey(cmd.ErrOrStderr(), client.Cluster.Dir)
-	}
-	var lacking []string
-	client.Coordinators(ctx) // For their memberships.
-	for _, member := range client.Membership.Current().Members {
-		held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, member.Peer(client.Endpoint), rpc.None{})
-		if err != nil {
-			lacking = append(lacking, fmt.Sprintf("%s (%v)", member.ID, err))
-		} else if !slices.Contains(held, id) {
-			lacking = append(lacking, member.ID)
-		}
-	}
-	if len(lacking) > 0 {
-		return fmt.Errorf("nothing has changed yet, since the master key %s is not on %s; copy %s to where each gets its key from, and run this again",
-			id, strings.Join(lacking, ", "), node.MasterKeyFile)
-	}
-	_, err = stream.UseMasterKey.Call(ctx, client.Leader, id)
-	if rpc.CodeOf(err) == rpc.Unknown {
-		return fmt.Errorf("%w; strake encryption status shows whether the master key is now %s", err, id)
 	}
 	return err
 }

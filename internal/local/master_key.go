@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,10 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"strake/internal/admin"
 	"strake/internal/disk"
 	"strake/internal/node"
+	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/internal/stream/keyring"
 )
 
@@ -56,11 +60,49 @@ func handOutMasterKey(dir, id string) error {
 	return node.WriteFile(path, text)
 }
 
-// AddMasterKey puts a new key first in the directory's file and in its coordinators' folders, unless one is there
+// masterKeyTimeout outlasts a coordinator's wait for the command that fetches its keys.
+const masterKeyTimeout = 40 * time.Second
+
+// UseNewMasterKey takes the leader's newest key if that is not in use, and otherwise adds one. It changes nothing
+// in the cluster until every coordinator has shown that it has the key. It reports whether the cluster's directory has it too.
+func UseNewMasterKey(ctx context.Context, client *admin.Client) (inDirectory bool, err error) {
+	state, err := stream.DescribeEncryption.Call(ctx, client.Leader, rpc.None{})
+	if err != nil {
+		return false, err
+	}
+	var id string
+	if held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, client.Leader, rpc.None{}); err == nil && held[0] != state.MasterKey {
+		id = held[0]
+	} else if id, err = addMasterKey(*client.Cluster, state.MasterKey); err != nil {
+		return false, fmt.Errorf("the coordinators have no newer master key, and none can be made for them: %w", err)
+	}
+	var lacking []string
+	client.Coordinators(ctx) // For their memberships.
+	for _, member := range client.Membership.Current().Members {
+		held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, member.Peer(client.Endpoint), rpc.None{})
+		if err != nil {
+			lacking = append(lacking, fmt.Sprintf("%s (%v)", member.ID, err))
+		} else if held[0] != id { // One that has it further down may take it for a former key.
+			lacking = append(lacking, member.ID)
+		}
+	}
+	if len(lacking) > 0 {
+		return false, fmt.Errorf("nothing has changed yet, since the master key %s is not the first on %s; copy %s to where each gets its key from, and run this again",
+			id, strings.Join(lacking, ", "), node.MasterKeyFile)
+	}
+	_, err = stream.UseMasterKey.Call(ctx, client.Leader, id)
+	if rpc.CodeOf(err) == rpc.Unknown {
+		err = fmt.Errorf("%w; strake encryption status shows whether the master key is now %s", err, id)
+	}
+	_, masters, _ := readMasterKeys(filepath.Join(client.Cluster.Dir, node.MasterKeyFile)) // It need not exist.
+	return slices.Contains(keyring.IDs(masters), id), err
+}
+
+// addMasterKey puts a new key first in the directory's file and in its coordinators' folders, unless one is there
 // that the cluster has yet to use. It returns that key's ID. InUse is empty if the cluster is not encrypted.
-func AddMasterKey(cluster *admin.Cluster, inUse string) (id string, err error) {
+func addMasterKey(cluster admin.Cluster, inUse string) (id string, err error) {
 	path := filepath.Join(cluster.Dir, node.MasterKeyFile)
-	err = Update(cluster, func() error {
+	err = Update(&cluster, func() error {
 		text, masters, err := readMasterKeys(path)
 		if err != nil && (inUse != "" || !errors.Is(err, fs.ErrNotExist)) {
 			return err

@@ -118,7 +118,7 @@ func TestTheMasterKeyIsReplacedUnderLoad(t *testing.T) {
 	c.EditConfig("c3", "file:master.key", "command:cat "+elsewhere)
 	c.Restart("c3")
 	awaitHealthy(c)
-	wantRefusal(t, c, "is not on c3;", "encryption", "rotate")
+	wantRefusal(t, c, "is not the first on c3;", "encryption", "rotate")
 	if encryption(c, "status").MasterKey != first.MasterKey {
 		t.Fatal("a rotation that was refused has changed the key")
 	}

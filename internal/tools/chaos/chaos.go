@@ -73,6 +73,9 @@ type Options struct {
 	Events bool
 	Listen func() (net.Listener, error) // Opens the webhook's port. Nil for TCP.
 
+	// Encryption has the master keys replaced all the while, and the disks searched at the end. The clusters must be on this machine.
+	Encryption bool
+
 	HistoryFile    string
 	Log            *slog.Logger
 	NodeAttributes *syscall.SysProcAttr // For nodes that are started again.
@@ -89,6 +92,7 @@ type Run struct {
 	sites      *sites.Sites       // Nil without Second.
 	nemeses    []*nemesis.Nemesis // One for each site.
 	rounds     int
+	rotations  atomic.Int64
 	stop       context.CancelFunc
 	background sync.WaitGroup
 	starts     atomic.Pointer[[][]byte] // Of the ranges, when they were last seen.
@@ -117,6 +121,11 @@ func Begin(ctx context.Context, options Options) (*Run, error) {
 			r.background.Go(func() { n.Reshape(ctx, options.Seed, reshapeRest) })
 		}
 	}
+	for _, client := range r.clusters() {
+		if options.Encryption {
+			r.background.Go(func() { r.rotateKeys(ctx, client) })
+		}
+	}
 	if r.sites != nil {
 		r.background.Go(func() { r.sites.Run(ctx) })
 	}
@@ -135,12 +144,10 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	clusters := []*admin.Client{o.Admin}
 	if o.Second != nil {
 		if err := r.linkSecond(ctx, &config); err != nil {
 			return err
 		}
-		clusters = append(clusters, o.Second)
 	}
 	if slices.Contains(o.Faults, nemesis.Reshape) {
 		config.Split = func(ctx context.Context, key admin.Key) func() { return r.Nemesis.SplitAt(ctx, key) }
@@ -167,7 +174,7 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if len(o.Faults) > 0 {
-		for _, c := range clusters {
+		for _, c := range r.clusters() {
 			n, err := nemesis.New(nemesis.Config{Admin: c, Recorder: r.Recorder, Log: o.Log, BusyKeys: r.load.BusyKeys(), NodeAttributes: o.NodeAttributes})
 			if err != nil {
 				return err
@@ -314,6 +321,9 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	if r.options.Admin != nil {
 		verified, err := nemesis.AwaitVerified(ctx, r.options.Admin)
 		report.add(check.Judge("replicas", "every extent has three good copies in three racks, or all its fragments", int(verified.Extents), describe(err)...))
+	}
+	if r.options.Encryption {
+		report.add(r.judgeEncryption())
 	}
 	if r.Nemesis != nil {
 		troubles := r.troubles

@@ -12,6 +12,12 @@ import (
 // headerBytes is a content's value and its size, from which all the rest follows.
 const headerBytes = 12
 
+// marker follows the header, where there is room. Both are whole groups of Base64.
+const marker = "in-clear!"
+
+// Markers are what a disk would hold of nearly every content, if that were not encrypted.
+var Markers = [][]byte{[]byte(marker), base64.StdEncoding.AppendEncode(nil, []byte(marker))}
+
 // content returns incompressible bytes that stand for value.
 func content(value history.Value, size int) []byte {
 	b := make([]byte, max(size, headerBytes))
@@ -20,6 +26,7 @@ func content(value history.Value, size int) []byte {
 	var seed [32]byte
 	copy(seed[:], b[:headerBytes])
 	_, _ = rand.NewChaCha8(seed).Read(b[headerBytes:]) // It never fails.
+	copy(b[headerBytes:], marker)
 	return b
 }
 
