@@ -301,7 +301,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "A node's certificate expires within 30 days."
+          summary: "A node's certificate is overdue for renewal."
           runbook: docs/reference/runbook.md#certificates-expiring
 
       - alert: StrakeNewLeader

@@ -1,17 +1,16 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
+	"strake/internal/certs"
 	"strake/internal/rpc"
 )
-
-// expiryWarning is how long before a certificate expires the verdict says so.
-const expiryWarning = 30 * 24 * time.Hour
 
 // NodeAuthorityFile names the certificate of the authority that certifies nodes and operators, in a cluster's directory.
 // A cluster that was set up with only one authority keeps it, since its clients trust that one.
@@ -43,7 +42,7 @@ func certificatesExpiring(s *Status) string {
 	var ids []string
 	var first time.Time
 	for _, n := range s.Nodes {
-		if expiry := n.CertificateExpiry; !expiry.IsZero() && expiry.Sub(s.At) < expiryWarning {
+		if expiry := n.CertificateExpiry; !expiry.IsZero() && s.At.After(cmp.Or(n.certificateDue, expiry.Add(-certs.Notice))) {
 			ids = append(ids, n.ID)
 			if first.IsZero() || expiry.Before(first) {
 				first = expiry

@@ -9,6 +9,7 @@ import (
 	"strake/internal/format"
 	"strake/internal/frontend/rest"
 	"strake/internal/health"
+	"strake/internal/names"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/traffic"
@@ -19,6 +20,9 @@ const probeTimePerNode = 5 * time.Millisecond
 
 // AskHealth asks any node about itself.
 var AskHealth = rpc.Procedure[rpc.None, Health]{ID: 0x0601, Name: "node.health"}
+
+// CallBack has a coordinator call a node at its own address, and fails with NotFound if it cannot.
+var CallBack = rpc.Procedure[rpc.Node, rpc.None]{ID: 0x0670, Name: "node.call-back"}
 
 // DisksAreChanging is a node's Waiting from an edit of its list of disks until the manager has heard of the outcome.
 const DisksAreChanging = "its disks are changing"
@@ -37,7 +41,8 @@ type Health struct {
 	Waiting      string                      `cbor:"Waiting"` // What some role has yet to do before it serves.
 	Traffic      map[rest.Kind]traffic.Stats `cbor:"Traffic"` // Nil but on a front-end.
 
-	CertificateExpiry int64 `cbor:"CertificateExpiry"` // Of the first of its certificates, in Unix seconds; or 0 without TLS.
+	CertificateExpiry int64 `cbor:"CertificateExpiry"`        // Of the first of its certificates, in Unix seconds; or 0 without TLS.
+	CertificateDue    int64 `cbor:"CertificateDue,omitempty"` // Likewise, when the first should have been renewed. 0.8.0 does not say.
 
 	Strained bool `cbor:"Strained,omitempty"` // It is a front-end whose clients had better use others.
 
@@ -62,17 +67,28 @@ func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
 				health, err := AskHealth.Call(ctx, c.Endpoint.Peer(n.Addr), rpc.None{})
 				if err != nil || health.ID != n.ID {
 					n.State, n.Note, n.presumed = Down, "it does not answer", false
+					n.checkName(ctx)
 					return
 				}
 				n.Rack, n.Roles, n.Version, n.Traffic = health.Rack, health.Roles, health.Version, health.Traffic
 				n.Dashboard, n.NewestFormat, n.CertificateExpiry = health.Dashboard, max(health.NewestFormat, health.CommonFormat), timeOrZero(health.CertificateExpiry)
+				n.certificateDue = timeOrZero(health.CertificateDue)
 				if health.Waiting != "" {
 					n.State, n.Note, n.presumed = Unready, health.Waiting, false
 				}
 			})
+		} else if !n.IsRemoved() {
+			probing.Go(func() { n.checkName(ctx) })
 		}
 	}
 	probing.Wait()
+}
+
+// checkName finds out whether a node that seems down may only be missing from DNS.
+func (n *NodeStatus) checkName(ctx context.Context) {
+	if err := names.System.Check(ctx, n.Addr); names.IsUnknown(err) {
+		n.nameless, n.Note = true, "DNS cannot resolve its name: "+err.Error()
+	}
 }
 
 // RunningCoordinators describes those that answer, as they see themselves. It needs no leader.

@@ -38,7 +38,7 @@ var nextSteps = map[string]func(*Status) string{
 	"maintenance-failing":   always("Mend any other cause first, and then read the log of the range's owner. The work is tried again without you."),
 	"events-delayed":        always("No event is lost. `strake account subscriptions NAME` shows each backlog and its last error."),
 	"clock-offset":          always("Mend the time service on that machine."),
-	"certificates-expiring": always("Run `strake certs renew`."),
+	"certificates-expiring": always("Run `strake certs renew`, or replace the files of a certificate of your own."),
 }
 
 func always(step string) func(*Status) string { return func(*Status) string { return step } }
@@ -62,6 +62,9 @@ func afterNodesDown(s *Status) string {
 	step := "Start each again, or run `strake node remove ID` for one that is gone for good."
 	if len(down) == 1 {
 		step = "Start it again, or run `strake node remove " + down[0] + "` if it is gone for good."
+	}
+	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.nameless }) {
+		step = "If a node is running, DNS lacks its name: publish that, even while the node is not ready. Otherwise: " + step
 	}
 	switch {
 	case len(down) == 0:

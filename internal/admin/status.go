@@ -92,6 +92,9 @@ type NodeStatus struct {
 	Traffic      map[rest.Kind]traffic.Stats `json:"-"`
 	NewestFormat format.Version              `json:"-"`
 
+	certificateDue time.Time
+
+	nameless bool // DNS says that its name does not exist.
 	presumed bool // It is Unready only because the leader is new.
 	twinned  bool // It is Unready only because it runs twice.
 }

@@ -88,15 +88,48 @@ func sign(template *x509.Certificate, issuer *tls.Certificate) (Pair, error) {
 	}
 	now := time.Now()
 	template.NotBefore, template.NotAfter, template.BasicConstraintsValid = now.Add(-backdate), now.Add(Lifetime), true
-	cert, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	cert, err := certify(template, key.Public(), issuer)
 	if err != nil {
 		return Pair{}, err
 	}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	return Pair{
-		Cert: encodeCert(cert),
-		Key:  encodeKey(encodedKey),
-	}, err
+	return Pair{Cert: cert, Key: encodeKey(encodedKey)}, err
+}
+
+// certify returns a certificate in PEM. One from a firm's authority does not outlast that, and is followed by its chain, since clients may know only the root.
+func certify(template *x509.Certificate, key any, issuer *tls.Certificate) ([]byte, error) {
+	isFirms := issuer.Leaf != template && !IsFromOwnAuthority(issuer.Leaf)
+	if isFirms && template.NotAfter.After(issuer.Leaf.NotAfter) {
+		template.NotAfter = issuer.Leaf.NotAfter
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key, issuer.PrivateKey)
+	chain := encodeCert(der)
+	for i := 0; isFirms && i < len(issuer.Certificate); i++ {
+		chain = append(chain, encodeCert(issuer.Certificate[i])...)
+	}
+	return chain, err
+}
+
+// CheckAuthority accepts a firm's authority if it can certify those hosts, as servers and as callers.
+func CheckAuthority(authority Pair, hosts ...string) error {
+	issuer, err := authority.Load()
+	if err != nil {
+		return err
+	}
+	trial, err := Issue(authority, "trial", hosts...)
+	if err != nil {
+		return err
+	}
+	cert, err := Parse(trial.Cert)
+	for _, use := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		if err == nil {
+			_, err = cert.Verify(x509.VerifyOptions{Roots: poolOf(issuer.Leaf), KeyUsages: []x509.ExtKeyUsage{use}})
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the authority %q cannot certify the nodes: %w", issuer.Leaf.Subject.CommonName, err)
+	}
+	return nil
 }
 
 // Pool loads the authorities in caFile.

@@ -1,16 +1,19 @@
 package certs
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"strake/internal/disk"
+	"strake/internal/secret"
 )
 
 // ErrRevoked refuses a peer whose key has been shut out of the cluster.
@@ -24,38 +27,61 @@ func RefusedAsRevoked(err error) bool {
 
 // Keeper holds a certificate that may be replaced on disk while connections are made with it.
 type Keeper struct {
-	certFile, keyFile string
-	current           atomic.Pointer[tls.Certificate]
+	dir      string
+	certFile func() string
+	keyFile  string
+	current  atomic.Pointer[tls.Certificate]
+
+	mu     sync.Mutex
+	loaded []byte // What the certificate's file held when it was last taken.
 }
 
 // Open loads a certificate and its key.
 func Open(certFile, keyFile string) (*Keeper, error) {
-	k := &Keeper{certFile: certFile, keyFile: keyFile}
+	return OpenIn("", func() string { return certFile }, keyFile)
+}
+
+// OpenIn is Open for a certificate whose file may change its name. In place of either file there may be a secret.Source, which starts from dir.
+func OpenIn(dir string, certFile func() string, keyFile string) (*Keeper, error) {
+	k := &Keeper{dir: dir, certFile: certFile, keyFile: keyFile}
 	return k, k.Reload()
 }
 
 // Reload reads the files again. If that fails, the certificate that was in use stays so.
 func (k *Keeper) Reload() error {
-	pair, err := loadPair(k.certFile, k.keyFile)
-	if err != nil {
-		return fmt.Errorf("loading the certificate %s: %w", k.certFile, err)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	certFile := k.certFile()
+	cert, certErr := k.read(certFile)
+	key, keyErr := k.read(k.keyFile)
+	pair, err := tls.X509KeyPair(cert, key)
+	if err := cmp.Or(certErr, keyErr, err); err != nil {
+		return fmt.Errorf("loading the certificate %s: %w", certFile, err)
 	}
 	k.current.Store(&pair)
+	k.loaded = cert
 	return nil
 }
 
-func loadPair(certFile, keyFile string) (tls.Certificate, error) {
-	cert, certErr := disk.ReadText(certFile)
-	key, keyErr := disk.ReadText(keyFile)
-	if err := cmp.Or(certErr, keyErr); err != nil {
-		return tls.Certificate{}, err
-	}
-	return tls.X509KeyPair(cert, key)
+// IsOutdated reports whether the certificate's file has changed since it was loaded. It runs no command.
+func (k *Keeper) IsOutdated() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	cert, err := disk.ReadText(k.certFile())
+	return err == nil && !bytes.Equal(cert, k.loaded)
 }
 
-// Replace starts to use another chain for the same key, unless that is not valid at the given time.
-func (k *Keeper) Replace(chain []byte, now time.Time) error {
-	key, err := x509.MarshalPKCS8PrivateKey(k.Pair().PrivateKey)
+func (k *Keeper) read(file string) ([]byte, error) {
+	if source := secret.Source(file); !source.IsInline() {
+		text, err := source.Fetch(k.dir)
+		return []byte(text), err
+	}
+	return disk.ReadText(file)
+}
+
+// Replace starts to use a chain for the key that another Keeper has, unless that is not valid at the given time.
+func (k *Keeper) Replace(chain []byte, holder *Keeper, now time.Time) error {
+	key, err := x509.MarshalPKCS8PrivateKey(holder.Pair().PrivateKey)
 	if err != nil {
 		return err
 	}

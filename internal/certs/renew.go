@@ -1,13 +1,13 @@
 package certs
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"time"
 )
@@ -57,6 +57,26 @@ func encodeKey(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
 }
 
+// Notice is the most warning that is given of a certificate's end.
+const Notice = 30 * 24 * time.Hour
+
+// ownName matches that of each authority that Strake makes.
+var ownName = regexp.MustCompile(`^Strake ((nodes|cluster) [0-9a-f]{16}|issuer \S+)$`)
+
+// IsFromOwnAuthority reports whether a certificate is from an authority that Strake has made, or is one.
+func IsFromOwnAuthority(cert *x509.Certificate) bool {
+	return ownName.MatchString(cert.Issuer.CommonName)
+}
+
+// Due is when a certificate should have been renewed. An operator renews the cluster's own. Another may be
+// short-lived, and the programs that renew those do so when a third of its life is left, so a quarter is late.
+func Due(cert *x509.Certificate) time.Time {
+	if IsFromOwnAuthority(cert) {
+		return cert.NotAfter.Add(-Notice)
+	}
+	return cert.NotAfter.Add(-min(Notice, cert.NotAfter.Sub(cert.NotBefore)/4))
+}
+
 // Renew has the authority certify the same key and names again, for validity from now. Old may
 // have expired, or be the authority's own. The key does not change, so only one file does.
 func Renew(authority Pair, old *x509.Certificate, validity time.Duration) ([]byte, error) {
@@ -69,6 +89,5 @@ func Renew(authority Pair, old *x509.Certificate, validity time.Duration) ([]byt
 	}
 	template, now := *old, time.Now()
 	template.SerialNumber, template.NotBefore, template.NotAfter = nil, now.Add(-backdate), now.Add(validity)
-	der, err := x509.CreateCertificate(rand.Reader, &template, issuer.Leaf, old.PublicKey, issuer.PrivateKey)
-	return encodeCert(der), err
+	return certify(&template, old.PublicKey, issuer)
 }

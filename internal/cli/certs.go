@@ -23,7 +23,7 @@ func certsCommand() *cobra.Command {
 
 Their keys stay the same. Running nodes use the new certificates at once, and no request fails.
 They read the authority's own at their next start, and clients need its new ca.pem before the old expires.
-A certificate of your own for clients is renewed by replacing its files and sending the node SIGHUP.`,
+A certificate of your own for clients is renewed by replacing its files, which the node notices within seconds.`,
 	}
 	renew.Flags().Var(&validity, "valid-for", "how long the nodes' and the operator's last, such as 365d")
 	return group("certs", "Manage the cluster's certificates", onCluster(renew, func(cmd *cobra.Command, client *admin.Client, _ []string) error {

@@ -64,7 +64,13 @@ strake coordinator found --dir DIR. They serve nothing until then.`,
 	flags.Var(&options.Memory, "memory", "each storage node's memory budget (default half of its machine's, shared with the others there)")
 	flags.StringVar(&options.HTTPSCertFile, "https-cert", "", "a certificate of your own to show to clients, in PEM")
 	flags.StringVar(&options.HTTPSKeyFile, "https-key", "", "its key")
+	authorityFlags(cmd, &options.Authority)
 	return require(cmd, "out", "hosts")
+}
+
+func authorityFlags(cmd *cobra.Command, authority *local.FirmsAuthority) {
+	cmd.Flags().StringVar(&authority.CertFile, "ca-cert", "", "an authority of your own, for this cluster alone, and then its chain, in PEM (default new ones)")
+	cmd.Flags().StringVar(&authority.KeyFile, "ca-key", "", "its key, which is kept in the directory")
 }
 
 func warnOfLayout(cmd *cobra.Command, cluster *admin.Cluster) {

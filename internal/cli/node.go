@@ -21,18 +21,16 @@ import (
 const lastLinesTimeout = 500 * time.Millisecond
 
 func nodeCommand() *cobra.Command {
-	var path, dataDir string
+	var path string
+	var overrides node.Overrides
 	cmd := &cobra.Command{
 		Use:   "node --config FILE",
 		Short: "Run one node, or add, drain or remove nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := node.LoadConfig(path)
+			config, err := overrides.Load(path)
 			if err != nil {
 				return err
-			}
-			if dataDir != "" {
-				config.DataDir = dataDir
 			}
 			signal.Ignore(syscall.SIGPIPE) // Losing the log's reader is no reason to die.
 			queue := node.NewLogQueue(cmd.ErrOrStderr())
@@ -54,7 +52,11 @@ func nodeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's "+local.ConfigFile)
-	cmd.Flags().StringVar(&dataDir, "data-dir", "", "where to keep data, in place of the configuration's data_dir")
+	cmd.Flags().StringVar(&overrides.DataDir, "data-dir", "", "where to keep data, in place of the configuration's data_dir")
+	cmd.Flags().StringVar(&overrides.StateDir, "state-dir", "", "likewise for state_dir")
+	cmd.Flags().StringVar(&overrides.ID, "id", "", "likewise for id")
+	cmd.Flags().StringVar(&overrides.Rack, "rack", "", "likewise for rack")
+	cmd.Flags().StringVar(&overrides.Host, "host", "", "likewise for network.host")
 	cmd.AddCommand(
 		addCommand(),
 		drainCommand(),

@@ -2,6 +2,7 @@ package local
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -47,8 +48,32 @@ func (a authorities) areSeparate() bool { return a.nodesFile != admin.CAFile }
 
 func keyFileOf(certFile string) string { return strings.TrimSuffix(certFile, ".pem") + ".key" }
 
-// newAuthority makes the cluster's certificate authorities, and stores them.
-func (p *plan) newAuthority() (authorities, error) {
+// FirmsAuthority names the files of an authority that a firm has made for this cluster alone. The zero value is none.
+type FirmsAuthority struct{ CertFile, KeyFile string }
+
+func (f FirmsAuthority) load(hosts ...string) (pair certs.Pair, err error) {
+	if f.CertFile == "" || f.KeyFile == "" {
+		return pair, errors.New("--ca-cert and --ca-key go together")
+	}
+	cert, certErr := disk.ReadText(f.CertFile)
+	key, keyErr := disk.ReadText(f.KeyFile)
+	pair = certs.Pair{Cert: cert, Key: key}
+	return pair, cmp.Or(certErr, keyErr, certs.CheckAuthority(pair, hosts...))
+}
+
+// newAuthority makes the cluster's certificate authorities, and stores them. A firm's is the only one, since it may be allowed none below it.
+func (p *plan) newAuthority(firms FirmsAuthority) (authorities, error) {
+	if firms != (FirmsAuthority{}) {
+		var hosts []string
+		for _, config := range p.nodes {
+			hosts = append(hosts, hostsOf(config, p.domain)...)
+		}
+		pair, err := firms.load(hosts...)
+		if err == nil {
+			err = writeFiles(p.dir, map[string][]byte{admin.CAFile: pair.Cert, keyFileOf(admin.CAFile): pair.Key})
+		}
+		return authorities{pair, pair, admin.CAFile}, err
+	}
 	nodes, nodesErr := certs.NewAuthority("Strake nodes " + p.cluster)
 	clients, clientsErr := certs.NewClientAuthority("Strake cluster " + p.cluster)
 	if err := cmp.Or(nodesErr, clientsErr); err != nil {
@@ -92,12 +117,23 @@ func (p *plan) certify(authority authorities, options InitOptions) error {
 	return err
 }
 
-func certifyNode(dir string, authority authorities, config *node.Config, domain string, succession certs.Succession) error {
-	hosts := []string{config.Network.Host, config.Network.ForClients().Host, "localhost", loopback}
+// hostsOf lists the names by which a node is reached.
+func hostsOf(config *node.Config, domain string) []string {
+	hosts := []string{config.Network.Host, config.Network.ForClients().Host}
 	if domain != "" && config.Has(admin.Frontend) {
 		for _, label := range rest.HostLabels {
 			hosts = append(hosts, "*."+label+"."+domain)
 		}
+	}
+	return slices.Compact(hosts)
+}
+
+func certifyNode(dir string, authority authorities, config *node.Config, domain string, succession certs.Succession) error {
+	hosts := hostsOf(config, domain)
+	if own, err := certs.Parse(authority.nodes.Cert); err == nil && certs.IsFromOwnAuthority(own) { // A firm's may be barred from these.
+		hosts = append(hosts, "localhost", loopback)
+	} else if err := certs.CheckAuthority(authority.nodes, hosts...); err != nil {
+		return err
 	}
 	pair, err := certs.IssueSuccessor(authority.nodes, config.ID, succession, slices.Compact(hosts)...)
 	if err != nil {

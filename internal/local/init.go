@@ -39,6 +39,8 @@ type InitOptions struct {
 	NoEncryption bool
 	MasterKey    secret.Source // Where the coordinators get it. If empty, one is made.
 
+	Authority FirmsAuthority
+
 	// The operator's own certificate for clients, if any.
 	HTTPSCertFile, HTTPSKeyFile string
 }
@@ -55,6 +57,9 @@ func (o InitOptions) check() error {
 	}
 	if o.MasterKey != "" && (o.MasterKey.IsInline() || o.NoEncryption) {
 		return errors.New("--master-key must start with file: or command:, and does not go with --no-encryption")
+	}
+	if o.NoTLS && o.Authority != (FirmsAuthority{}) {
+		return errors.New("--ca-cert does not go with --no-tls")
 	}
 	if o.HTTPSCertFile == "" && o.HTTPSKeyFile == "" {
 		return nil
@@ -88,7 +93,7 @@ func Init(options InitOptions) (*admin.Cluster, error) {
 		}
 	}
 	if !options.NoTLS {
-		authority, err := p.newAuthority()
+		authority, err := p.newAuthority(options.Authority)
 		if err == nil {
 			err = p.certify(authority, options)
 		}

@@ -58,6 +58,9 @@ func RenewOperator(cluster *admin.Cluster, validity time.Duration) error {
 		if err != nil {
 			return err
 		}
+		if old.IsCA && !certs.IsFromOwnAuthority(old) { // The firm renews that.
+			continue
+		}
 		renewed, err := certs.Renew(r.signer, old, r.validity)
 		if err != nil {
 			return err

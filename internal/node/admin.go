@@ -81,7 +81,8 @@ func (p *process) health() admin.Health {
 	health.Strained = p.monitor.TurnsClientsAway()
 	scheme := "http"
 	if p.credentials != nil {
-		scheme, health.CertificateExpiry = "https", p.credentials.expiry().Unix()
+		expiry, due := p.credentials.expiry()
+		scheme, health.CertificateExpiry, health.CertificateDue = "https", expiry.Unix(), due.Unix()
 	}
 	health.Dashboard = scheme + "://" + p.config.Network.Addr(p.config.Network.AdminPort) + "/"
 	if p.traffic != nil {

@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/frontend/rest"
+	"strake/internal/secret"
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -20,6 +21,13 @@ func CheckName(what, name string) error {
 		return fmt.Errorf("%s %q must be up to 63 letters, digits, dots, dashes and underscores", what, name)
 	}
 	return nil
+}
+
+func checkClusterID(id string) error {
+	if !secret.Source(id).IsInline() { // It is checked once it has been fetched.
+		return nil
+	}
+	return CheckName("cluster", id)
 }
 
 // CheckRoles accepts a list of known roles.
@@ -46,7 +54,7 @@ func (c *Config) check() error {
 	listen, members := net.ParseIP(c.Network.Listen), len(c.Coordinators.Members)
 	problems := []error{
 		need(c.Format == ConfigFormat, "format is %d, and this version of strake knows only %d", c.Format, ConfigFormat),
-		CheckName("cluster", c.Cluster), CheckName("id", c.ID), CheckName("rack", c.Rack), CheckRoles(c.Roles),
+		checkClusterID(c.Cluster), CheckName("id", c.ID), CheckName("rack", c.Rack), CheckRoles(c.Roles),
 		need(c.DataDir != "" && c.PIDFile != "", "data_dir and pid_file must be set"),
 		need(c.AccessLog == nil || c.AccessLog.File != "" && c.AccessLog.SlowMillis >= 0, "access_log needs a file, and a slow_ms that is not negative"),
 		c.Tracing.Check(),

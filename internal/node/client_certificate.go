@@ -39,6 +39,7 @@ func (p *process) addClientCertificate() error {
 			return chain, nil
 		})
 	}
+	p.parts = append(p.parts, part{name: "certificate files", run: infallible(func(ctx context.Context) { c.followFiles(ctx, p.log) })})
 	if c.isShortLived() {
 		p.parts = append(p.parts, part{name: "certificate renewal", run: infallible(p.renewClientCertificate)})
 	}
@@ -90,13 +91,13 @@ func (p *process) fetchClientCertificate(ctx context.Context) (failures error) {
 	for _, i := range rand.Perm(len(members)) {
 		chain, err := admin.IssueForClients.CallWithin(ctx, renewalTimeout, members[i].Peer(p.endpoint), own)
 		if err == nil {
-			err = p.credentials.public.Replace(chain, time.Now())
+			err = p.credentials.public.Replace(chain, p.credentials.own, time.Now())
 		}
 		if err != nil {
 			failures = errors.Join(failures, err)
 			continue
 		}
-		if err := WriteFile(p.credentials.files.ShortLivedCertFile, chain); err != nil {
+		if err := WriteFile(p.credentials.renewed(p.credentials.files.ShortLivedCertFile), chain); err != nil {
 			p.log.Warn("cannot store the certificate that clients are shown, so a restart will need a coordinator", "error", err)
 		}
 		return nil

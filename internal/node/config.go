@@ -1,17 +1,13 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -20,7 +16,6 @@ import (
 	"strake/internal/admin"
 	"strake/internal/admin/otlp"
 	"strake/internal/coordinator"
-	"strake/internal/disk"
 	"strake/internal/object/account"
 	"strake/internal/secret"
 )
@@ -40,16 +35,19 @@ type Config struct {
 	// Drawn by `strake up` when it gives a cluster other ports. Nodes with another are refused, so a copy of the directory cannot reach the
 	// original.
 	Move string `toml:"move,omitempty" comment:"Drawn when strake up gives the cluster other ports. Nodes with another are refused."`
-	// The node's name: up to 63 letters, digits, dots, dashes and underscores. It is required.
+	// The node's name: up to 63 letters, digits, dots, dashes and underscores. `--id` overrides it. It is required.
 	ID string `toml:"id"`
-	// No two copies of anything are kept in one rack. It is required.
+	// No two copies of anything are kept in one rack. `--rack` overrides it. It is required.
 	Rack string `toml:"rack" comment:"No two copies of anything are kept in one rack."`
 	// Any of `frontend`, `partition`, `extent` and `coordinator`. It is required.
 	Roles []admin.Role `toml:"roles" comment:"Any of frontend, partition, extent and coordinator."`
 
 	// All that the node stores, unless it has other disks. `--data-dir` overrides it. It is required.
 	DataDir string `toml:"data_dir" comment:"Paths are relative to this file."`
-	// The node writes its process ID there. It is required.
+	// Where the node keeps the little that must outlast its disks, and its renewed certificates. `--state-dir` overrides it. The default is
+	// this file's folder or, if that is read-only, `state` in `data_dir`.
+	StateDir string `toml:"state_dir,omitempty"`
+	// The node writes its process ID there. It is relative to `state_dir`. It is required.
 	PIDFile string `toml:"pid_file"`
 	// One of `debug`, `info`, `warn` and `error`. The default is `info`.
 	LogLevel slog.Level `toml:"log_level" comment:"One of debug, info, warn and error."`
@@ -102,12 +100,13 @@ type Config struct {
 	// Where to look first. A node learns of changes by itself, and keeps them in its disk's label, so leave these to the commands.
 	Coordinators coordinator.Membership `toml:"coordinators" comment:"Where to look first. Nodes learn of replacements by themselves."`
 
-	path string // Of the file that it was loaded from.
+	path      string // Of the file that it was loaded from.
+	overrides Overrides
 }
 
 // Network says where a node listens. A port is needed only for a role that the node has.
 type Network struct {
-	// The name or address by which others reach this node. It is required.
+	// The name or address by which others reach this node. `--host` overrides it. It is required.
 	Host string `toml:"host" comment:"The name or address by which others reach this node."`
 	// The local IP address to listen on. It is required.
 	Listen string `toml:"listen" comment:"The local address to listen on."`
@@ -182,11 +181,14 @@ func (a Account) decode() (account.Account, error) {
 		return decoded, fmt.Errorf("the account %s needs one key or two", a.Name)
 	}
 	for _, key := range a.Keys {
-		secret, err := base64.StdEncoding.DecodeString(key)
-		if err != nil || len(secret) == 0 {
+		if !secret.Source(key).IsInline() { // It is checked once it has been fetched.
+			continue
+		}
+		value, err := base64.StdEncoding.DecodeString(key)
+		if err != nil || len(value) == 0 {
 			return decoded, fmt.Errorf("a key of the account %s is not base64", a.Name)
 		}
-		decoded.Keys = append(decoded.Keys, secret)
+		decoded.Keys = append(decoded.Keys, value)
 	}
 	return decoded, nil
 }
@@ -201,64 +203,6 @@ func (c *Config) Encode() []byte {
 		panic(err)
 	}
 	return encoded
-}
-
-// LoadConfig reads and checks a node.toml, and makes its paths absolute.
-func LoadConfig(path string) (*Config, error) {
-	c, err := ReadConfig(path)
-	if err != nil {
-		return nil, err
-	}
-	dir, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
-	c.path = filepath.Join(dir, filepath.Base(path))
-	paths := []*string{&c.DataDir, &c.PIDFile, &c.FaultFile}
-	if t := c.TLS; t != nil {
-		paths = append(paths, &t.CAFile, &t.CertFile, &t.KeyFile, &t.HTTPSCertFile, &t.HTTPSKeyFile, &t.ShortLivedCertFile, &t.IssuerFile)
-	}
-	if c.AccessLog != nil {
-		paths = append(paths, &c.AccessLog.File)
-	}
-	for _, p := range paths {
-		if *p != "" && !filepath.IsAbs(*p) {
-			*p = filepath.Join(dir, *p)
-		}
-	}
-	return c, nil
-}
-
-// ReadConfig reads and checks a node.toml, and leaves its paths as they are written.
-func ReadConfig(path string) (*Config, error) {
-	text, err := disk.ReadText(path)
-	if err != nil {
-		return nil, err
-	}
-	c := new(Config)
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c)
-	// A later format may well have unknown settings. It is the format that check then refuses.
-	if err != nil && c.Format <= ConfigFormat {
-		return nil, explainTOML(path, err)
-	}
-	if err := c.check(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return c, nil
-}
-
-// explainTOML puts a decoder's error in one line, which says where to look.
-func explainTOML(path string, err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := unknown.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(first.Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(malformed.Error(), "toml: "))
-	}
-	return fmt.Errorf("%s: %w", path, err)
 }
 
 // Port is one that a node listens on, under its name in node.toml.

@@ -48,9 +48,7 @@ func (p *process) addCoordinator() error {
 		WrapRaft: p.outside.raft, StallDisk: p.outside.stallDisk,
 		Endpoint: p.endpoint, RaftBind: p.config.Network.bind(p.config.Network.RaftPort), Log: p.log.With("role", admin.Coordinator),
 	}
-	if t := p.config.TLS; t != nil {
-		config.TLS = &etcd.TLS{Config: p.internalTLS, CAFile: t.CAFile, CertFile: t.CertFile, KeyFile: t.KeyFile}
-	}
+	config.TLS = p.internalTLS
 	config.Standby = func() coordinator.Standby {
 		streamStandby, rangeStandby, register := streams.Standby(), ranges.Standby(), accounts.Standby()
 		nodeRecords, notebook := dashboard.NewNodeRecords(), new(dashboard.Notebook)

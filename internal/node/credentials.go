@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -14,30 +15,59 @@ import (
 	"strake/internal/admin"
 	"strake/internal/certs"
 	"strake/internal/rpc"
+	"strake/internal/secret"
 )
 
 // credentials are the certificates of a node that uses TLS.
 type credentials struct {
 	files       *TLS
+	renewedIn   string            // Where renewed certificates go. If it is empty, they replace those that the configuration names.
 	authority   *x509.Certificate // It is read only at the start.
 	own, public *certs.Keeper
 	issuer      *certs.Keeper // Nil unless the node issues certificates for clients.
 	installing  sync.Mutex
 }
 
-func openCredentials(files *TLS) (*credentials, error) {
-	authority, authorityErr := certs.Read(files.CAFile)
-	own, ownErr := certs.Open(files.CertFile, files.KeyFile)
-	public, publicErr := certs.Open(cmp.Or(files.HTTPSCertFile, files.ShortLivedCertFile, files.CertFile), cmp.Or(files.HTTPSKeyFile, files.KeyFile))
-	c := &credentials{files: files, authority: authority, own: own, public: public}
-	if publicErr != nil && c.isShortLived() { // It can be had again. Clients refuse the node's own until then.
-		c.public, publicErr = certs.Open(files.CertFile, files.KeyFile)
+func openCredentials(config *Config) (*credentials, error) {
+	files := config.TLS
+	c := &credentials{files: files}
+	if config.stateDir() != config.folder() {
+		c.renewedIn = config.stateDir()
 	}
-	var issuerErr error
+	open := func(certFile, keyFile string) (*certs.Keeper, error) {
+		return certs.OpenIn(config.folder(), func() string { return c.latest(certFile) }, keyFile)
+	}
+	var authorityErr, ownErr, publicErr, issuerErr error
+	c.authority, authorityErr = certs.Read(c.latest(files.CAFile))
+	c.own, ownErr = open(files.CertFile, files.KeyFile)
+	c.public, publicErr = open(cmp.Or(files.HTTPSCertFile, files.ShortLivedCertFile, files.CertFile), cmp.Or(files.HTTPSKeyFile, files.KeyFile))
+	if publicErr != nil && c.isShortLived() { // It can be had again. Clients refuse the node's own until then.
+		c.public, publicErr = open(files.CertFile, files.KeyFile)
+	}
 	if files.IssuerFile != "" {
-		c.issuer, issuerErr = certs.Open(files.IssuerFile, files.IssuerFile)
+		c.issuer, issuerErr = open(files.IssuerFile, files.IssuerFile)
 	}
 	return c, cmp.Or(authorityErr, ownErr, publicErr, issuerErr)
+}
+
+// renewed is where the renewal of a configured certificate is stored.
+func (c *credentials) renewed(configured string) string {
+	if c.renewedIn == "" {
+		return configured
+	}
+	return filepath.Join(c.renewedIn, filepath.Base(configured))
+}
+
+// latest names the renewal of a configured certificate, unless the configuration has since been given a later one, or another key.
+func (c *credentials) latest(configured string) string {
+	renewal, err := certs.Read(c.renewed(configured))
+	if err != nil {
+		return configured
+	}
+	if given, err := certs.Read(configured); err == nil && (certs.KeyID(given) != certs.KeyID(renewal) || given.NotBefore.After(renewal.NotBefore)) {
+		return configured
+	}
+	return c.renewed(configured)
 }
 
 // isShortLived reports whether the node itself renews the certificate that it shows to clients.
@@ -49,27 +79,40 @@ func (c *credentials) isRenewalOverdue() bool {
 	return time.Until(c.public.Certificate().NotAfter) < certs.ShortLifetime-24*time.Hour
 }
 
-func (c *credentials) reload() error {
-	err := c.own.Reload()
+// fromFiles lists the certificates that others may replace.
+func (c *credentials) fromFiles() []*certs.Keeper {
+	keepers := []*certs.Keeper{c.own}
 	if !c.isShortLived() {
-		err = errors.Join(err, c.public.Reload())
+		keepers = append(keepers, c.public)
 	}
 	if c.issuer != nil {
-		err = errors.Join(err, c.issuer.Reload())
+		keepers = append(keepers, c.issuer)
+	}
+	return keepers
+}
+
+func (c *credentials) reload() (err error) {
+	for _, k := range c.fromFiles() {
+		err = errors.Join(err, k.Reload())
 	}
 	return err
 }
 
-// expiry is when the first of the certificates in use expires. One that is short-lived counts only once its renewal is overdue.
-func (c *credentials) expiry() time.Time {
-	ends := []time.Time{c.authority.NotAfter, c.own.Certificate().NotAfter}
-	if !c.isShortLived() || c.isRenewalOverdue() {
-		ends = append(ends, c.public.Certificate().NotAfter)
+// expiry is when the first of the certificates in use expires, and when the first should have been renewed.
+// One that is short-lived counts only once its renewal is overdue.
+func (c *credentials) expiry() (end, due time.Time) {
+	inUse := []*x509.Certificate{c.authority}
+	for _, k := range c.fromFiles() {
+		inUse = append(inUse, k.Certificate())
 	}
-	if c.issuer != nil {
-		ends = append(ends, c.issuer.Certificate().NotAfter)
+	if c.isShortLived() && c.isRenewalOverdue() {
+		inUse = append(inUse, c.public.Certificate())
 	}
-	return slices.MinFunc(ends, time.Time.Compare)
+	var ends, dues []time.Time
+	for _, cert := range inUse {
+		ends, dues = append(ends, cert.NotAfter), append(dues, certs.Due(cert))
+	}
+	return slices.MinFunc(ends, time.Time.Compare), slices.MinFunc(dues, time.Time.Compare)
 }
 
 func (c *credentials) serve(endpoint *rpc.Endpoint) {
@@ -89,7 +132,7 @@ func (c *credentials) install(renewal admin.Renewal) error {
 	if err := cmp.Or(ownErr, authorityErr); err != nil {
 		return err
 	}
-	if err := cmp.Or(authority.CheckSignatureFrom(c.authority), c.own.CheckRenewal(own, authority)); err != nil {
+	if err := c.own.CheckRenewal(own, authority); err != nil {
 		return err
 	}
 	if certs.KeyID(authority) != certs.KeyID(c.authority) {
@@ -97,7 +140,8 @@ func (c *credentials) install(renewal admin.Renewal) error {
 	}
 	c.installing.Lock()
 	defer c.installing.Unlock()
-	if c.issuer != nil && renewal.Issuer != nil {
+	// An issuer's file has its key, so it goes only where the operator has put one.
+	if c.issuer != nil && renewal.Issuer != nil && c.renewedIn == "" && secret.Source(c.files.IssuerFile).IsInline() {
 		if _, err := (certs.Pair{Cert: renewal.Issuer, Key: renewal.Issuer}).Load(); err != nil {
 			return err
 		}
@@ -105,7 +149,7 @@ func (c *credentials) install(renewal admin.Renewal) error {
 			return err
 		}
 	}
-	return cmp.Or(WriteFile(c.files.CAFile, renewal.Authority), WriteFile(c.files.CertFile, renewal.Node), c.reload())
+	return cmp.Or(WriteFile(c.renewed(c.files.CAFile), renewal.Authority), WriteFile(c.renewed(c.files.CertFile), renewal.Node), c.reload())
 }
 
 // revoked reports whether a certificate belongs to a node that has been removed or replaced.

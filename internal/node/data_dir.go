@@ -17,7 +17,7 @@ import (
 	"strake/internal/wait"
 )
 
-// A node needs the membership in its data directory's label before it speaks to anybody. It keeps a copy beside node.toml,
+// A node needs the membership in its data directory's label before it speaks to anybody. It keeps a copy in its state directory,
 // and starts from that if the directory's disk hangs, fails or is not mounted. The directory then counts as a failed disk until it answers.
 
 const (
@@ -119,7 +119,7 @@ func (p *process) checkDataDir(ctx context.Context, answered wait.Signal, dispen
 	return label, err
 }
 
-func (c *Config) labelCopyDir() string { return filepath.Join(filepath.Dir(c.path), labelCopyDir) }
+func (c *Config) labelCopyDir() string { return filepath.Join(c.stateDir(), labelCopyDir) }
 
 // canDoWithoutDataDir reports whether the node has a role that needs no disk, or has other disks too. A coordinator's own role waits.
 func (c *Config) canDoWithoutDataDir() bool {

@@ -18,22 +18,22 @@ const (
 	configCheckInterval = time.Second
 
 	// listedFile is an empty file which says that the data directory has been on the list of disks, and so is a disk only
-	// while it is listed. It lies beside node.toml, since that directory may be going because it takes no writes.
+	// while it is listed. It lies in the state directory, since that directory may be going because it takes no writes.
 	listedFile = "data-dir-listed"
 )
 
-// DiskDirs lists the directories that hold a node's extents, given its folder and its data directory. That is one of
+// DiskDirs lists the directories that hold a node's extents, given its state directory and its data directory. That is one of
 // them if the configuration names no others, or if it has extents and has never been on the list.
 func (c *Config) DiskDirs(folder, dataDir string) []string {
 	return c.diskDirsWith(folder, filepath.Clean(dataDir), exists(filepath.Join(dataDir, extentsDir)))
 }
 
 // ownDiskDirs is DiskDirs for a configuration that has been loaded.
-func (c *Config) ownDiskDirs() []string { return c.DiskDirs(filepath.Dir(c.path), c.DataDir) }
+func (c *Config) ownDiskDirs() []string { return c.DiskDirs(c.stateDir(), c.DataDir) }
 
 // diskDirs does not touch the data directory, which may hang at any time. It takes one that has yet to answer to hold extents.
 func (k *diskKeeper) diskDirs(config *Config) []string {
-	return config.diskDirsWith(filepath.Dir(k.config.path), filepath.Clean(k.config.DataDir), k.lacksDataDir() || k.dataDirHasExtents.Load())
+	return config.diskDirsWith(k.config.stateDir(), filepath.Clean(k.config.DataDir), k.lacksDataDir() || k.dataDirHasExtents.Load())
 }
 
 func (c *Config) diskDirsWith(folder, dataDir string, mayHaveExtents bool) (dirs []string) {
@@ -85,7 +85,7 @@ func modifiedAt(path string) time.Time {
 func (k *diskKeeper) readList() (*Config, error) {
 	k.reading.Lock()
 	defer k.reading.Unlock()
-	config, err := ReadConfig(k.config.path)
+	config, err := k.config.overrides.read(k.config.path)
 	if applied := k.applied.Load(); err == nil && applied != nil && !config.hasDisksOf(applied) {
 		k.applied.Store(nil)
 	}
@@ -143,7 +143,7 @@ func (k *diskKeeper) apply(touched bool) error {
 // markListing keeps the listedFile. With no list the data directory is a disk again, and stays one when a list appears.
 func (k *diskKeeper) markListing(config *Config) (ok bool) {
 	dataDir := filepath.Clean(k.config.DataDir)
-	path := filepath.Join(filepath.Dir(k.config.path), listedFile)
+	path := filepath.Join(k.config.stateDir(), listedFile)
 	listed := slices.ContainsFunc(config.Disks, func(dir string) bool { return within(dataDir, dir) == dataDir })
 	var err error
 	if marked := exists(path); listed && !marked {

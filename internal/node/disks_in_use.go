@@ -14,13 +14,13 @@ import (
 
 // disksInUse is that record.
 type disksInUse struct {
-	Folder string   `json:"folder"` // Where node.toml was. A copy of the folder must leave the original's disks alone.
+	Folder string   `json:"folder"` // The state directory. A copy of the folder must leave the original's disks alone.
 	Dirs   []string `json:"dirs"`
 }
 
 // noteDisksInUse records those that have not failed, and those that are about to be attached.
 func (k *diskKeeper) noteDisksInUse(coming ...string) {
-	inUse := &disksInUse{Folder: filepath.Dir(k.config.path), Dirs: slices.Clone(coming)}
+	inUse := &disksInUse{Folder: k.config.stateDir(), Dirs: slices.Clone(coming)}
 	for _, d := range k.node.Disks() {
 		if d.Failure == "" || d.Hung {
 			inUse.Dirs = append(inUse.Dirs, d.Name)
@@ -41,7 +41,7 @@ func (k *diskKeeper) disksAtStart() (disks []extent.Disk) {
 		}
 		disks = append(disks, extent.Disk{Name: dir, Added: !had, Prepare: func() extent.Disk { return k.openDisk(dir, k.config, false) }})
 	}
-	if before.InUse == nil || before.InUse.Folder != filepath.Dir(k.config.path) {
+	if before.InUse == nil || before.InUse.Folder != k.config.stateDir() {
 		return disks
 	}
 	for _, dir := range before.InUse.Dirs {

@@ -21,11 +21,11 @@ import (
 	"strake/internal/wire"
 )
 
-// These lie beside node.toml.
 const (
+	// KnownFile lies in the state directory.
 	KnownFile = "known.json"
 
-	// foundedFile holds the cluster's ID. It is no KnownFile, so that a folder can be copied over a node's own and take nothing away.
+	// foundedFile lies beside node.toml, and holds the cluster's ID. It is no KnownFile, so that a folder can be copied over a node's own and take nothing away.
 	foundedFile = "founded"
 )
 
@@ -109,8 +109,8 @@ type knownKeeper struct {
 
 // openKnown starts afresh if the file is damaged or another node's. The disks' labels then tell it again.
 func openKnown(config *Config, log *slog.Logger) (*knownKeeper, error) {
-	folder := filepath.Dir(config.path)
-	k := &knownKeeper{path: filepath.Join(folder, KnownFile), log: log, markedFounded: IsMarkedFounded(folder, config.Cluster)}
+	folder := config.stateDir()
+	k := &knownKeeper{path: filepath.Join(folder, KnownFile), log: log, markedFounded: IsMarkedFounded(config.folder(), config.Cluster)}
 	encoded, err := os.ReadFile(k.path)
 	missing := errors.Is(err, fs.ErrNotExist)
 	if missing {

@@ -22,6 +22,3 @@ func (c *Config) openMasterKeys() (*keyring.Masters, error) {
 	_, err := masters.Reload()
 	return masters, err
 }
-
-// folder is where relative paths start from.
-func (c *Config) folder() string { return filepath.Dir(c.path) }

@@ -108,6 +108,7 @@ func run(ctx, hurry context.Context, platform Platform, config *Config, log *slo
 			return err
 		}
 	}
+	addNames(p)
 	addOwnParts(p)
 	// Peers get in only now, so that none is told that a role of ours does not exist.
 	if err := p.endpoint.Listen(config.Network.bind(config.Network.RPCPort)); err != nil {
@@ -123,7 +124,7 @@ func newProcess(ctx context.Context, platform Platform, config *Config, log *slo
 	p.sources.Admission = p.admission.Stats
 	p.self = rpc.Node{ID: config.ID, Rack: config.Rack, Addr: config.Network.Addr(config.Network.RPCPort)}
 	if config.TLS != nil {
-		if p.credentials, err = openCredentials(config.TLS); err != nil {
+		if p.credentials, err = openCredentials(config); err != nil {
 			return nil, err
 		}
 		p.internalTLS, p.publicTLS = p.credentials.own.Mutual(p.credentials.authority, p.revoked), p.credentials.public.Server()

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -10,14 +11,20 @@ import (
 	"time"
 
 	"strake/internal/admin"
+	"strake/internal/disk"
 )
 
 // Run makes this process a node, and plays the configured roles until ctx ends or one of them fails. When
 // ctx ends it first tries to hand its ranges to other nodes. Ending hurry skips that, or cuts it short.
 func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 	hangUps := catchHangUps()
+	if err := disk.MakeDirs(config.stateDir()); err != nil {
+		return err
+	}
 	pidFile, err := ownPIDFile(config, log)
-	if err != nil {
+	if errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("%w; --state-dir names another place for what the node writes there", err)
+	} else if err != nil {
 		return err
 	}
 	defer pidFile.Close()

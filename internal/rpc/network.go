@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/loop"
+	"strake/internal/names"
 	"strake/internal/socket"
 )
 
@@ -44,7 +45,8 @@ func (t TCP) Listen(addr string) (net.Listener, error) {
 
 // Dial implements Network. A TLS handshake happens with the first write.
 func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Control: socket.Prepare, KeepAliveConfig: keepAlive}).DialContext(ctx, "tcp", addr)
+	dialer := net.Dialer{Control: socket.Prepare, KeepAliveConfig: keepAlive}
+	conn, err := names.System.Dialling(dialer.DialContext)(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

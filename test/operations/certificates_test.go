@@ -99,7 +99,7 @@ func TestClientsTrustANodeOnlyByACertificateThatItMustRenew(t *testing.T) {
 func impersonate(t *testing.T, c *cluster.Cluster, id string) *rpc.Endpoint {
 	folder := filepath.Join(c.Dir, id)
 	keeper := must.Get(certs.Open(filepath.Join(folder, "node.pem"), filepath.Join(folder, "node.key")))
-	config := keeper.Mutual(must.Get(certs.Read(filepath.Join(c.Dir, admin.NodeCAFile))), func(certs.Holder) bool { return false })
+	config := keeper.Mutual(must.Get(certs.Read(filepath.Join(c.Dir, admin.NodeAuthorityFile(c.Dir)))), func(certs.Holder) bool { return false })
 	endpoint := rpc.NewEndpoint("", rpc.TCP{TLS: config}, slog.New(slog.DiscardHandler))
 	endpoint.Identify(rpc.Identity{Cluster: admin.WireID(c.ID)})
 	t.Cleanup(endpoint.Close)

@@ -55,7 +55,7 @@ type Config struct {
 	Membership *coordinator.MembershipKeeper
 	Endpoint   *rpc.Endpoint // Already identified with its cluster.
 	RaftBind   string        // The local address behind the member's RaftAddr.
-	TLS        *TLS          // Nil for none.
+	TLS        *tls.Config   // Nil for none.
 	Log        *slog.Logger
 
 	// WrapRaft, if not nil, stands in front of the Raft port, to inject faults.
@@ -73,13 +73,6 @@ type Config struct {
 
 	// Standby makes managers that have no state yet.
 	Standby func() coordinator.Standby
-}
-
-// TLS secures the traffic between members. Both ends go by Config. Etcd is given
-// the files only to make clients that trust nobody (dial.go).
-type TLS struct {
-	Config                    *tls.Config
-	CAFile, CertFile, KeyFile string
 }
 
 // Coordinator is a running member, or one that is on its way to being so.

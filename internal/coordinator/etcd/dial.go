@@ -13,12 +13,13 @@ import (
 
 	"strake/internal/certs"
 	"strake/internal/coordinator"
+	"strake/internal/names"
 )
 
 // nobody is a name that no certificate has. Etcd dials as soon as it is made, and on its own trusts only that.
 const nobody = "no node has this name"
 
-// takeOverDialling has a server that has yet to start dial by our settings, which know of revocations.
+// takeOverDialling has a server that has yet to start dial by our settings, which know of revocations, and by our resolver.
 // Whoever answers a member can send it any of Raft's messages, and is sent the log.
 func (p raftPort) takeOverDialling(server *etcdserver.EtcdServer) error {
 	raft, err := hidden[rafthttp.Transport](server, "r", "transport")
@@ -34,7 +35,8 @@ func (p raftPort) takeOverDialling(server *etcdserver.EtcdServer) error {
 		if err != nil {
 			return err
 		}
-		client.Proxy, client.DialTLSContext = nil, p.secure(client.DialContext)
+		client.Proxy, client.DialContext = nil, names.System.Dialling(client.DialContext)
+		client.DialTLSContext = p.secure(client.DialContext)
 	}
 	for _, m := range server.Cluster().Members() {
 		if m.ID != server.MemberID() {
@@ -58,9 +60,7 @@ func hidden[T any](owner any, path ...string) (*T, error) {
 	return (*T)(v.Elem().UnsafePointer()), nil
 }
 
-type dialer = func(ctx context.Context, network, addr string) (net.Conn, error)
-
-func (p raftPort) secure(dial dialer) dialer {
+func (p raftPort) secure(dial names.DialFunc) names.DialFunc {
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
@@ -68,7 +68,7 @@ func (p raftPort) secure(dial dialer) dialer {
 		if err != nil {
 			return nil, err
 		}
-		config := p.tls.Config.Clone()
+		config := p.tls.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(addr) // It has just been dialled.
 		conn := tls.Client(plain, config)
 		if err := conn.HandshakeContext(ctx); err != nil {

@@ -72,17 +72,18 @@ func (g *group) certify() {
 	caFile := write("ca", authority.Cert)
 	for _, peer := range g.membership.Members {
 		pair := sure.Get(certs.Issue(authority, peer.ID, "127.0.0.1"))
-		g.files = append(g.files, TLS{CAFile: caFile, CertFile: write(peer.ID, pair.Cert), KeyFile: write(peer.ID+".key", pair.Key)})
+		g.files = append(g.files, tlsFiles{CAFile: caFile, CertFile: write(peer.ID, pair.Cert), KeyFile: write(peer.ID+".key", pair.Key)})
 	}
 }
 
-func (g *group) tlsOf(i int, membership *coordinator.MembershipKeeper) *TLS {
+type tlsFiles struct{ CAFile, CertFile, KeyFile string }
+
+func (g *group) tlsOf(i int, membership *coordinator.MembershipKeeper) *tls.Config {
 	if g.files == nil {
 		return nil
 	}
 	t := g.files[i]
-	t.Config = sure.Get(certs.Open(t.CertFile, t.KeyFile)).Mutual(sure.Get(certs.Read(t.CAFile)), func(h certs.Holder) bool { return membership.Current().Refuses(h) })
-	return &t
+	return sure.Get(certs.Open(t.CertFile, t.KeyFile)).Mutual(sure.Get(certs.Read(t.CAFile)), func(h certs.Holder) bool { return membership.Current().Refuses(h) })
 }
 
 func TestAMemberTakesNoMessageFromARevokedKeyThatItDials(t *testing.T) {

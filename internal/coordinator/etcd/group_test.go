@@ -34,7 +34,7 @@ type group struct {
 	faults     [5]struct{ cannotLoad, cannotLead, diskHangs, diskIsSlow, startHangs, managersHang, hindered atomic.Bool }
 
 	memories [5]memory
-	files    []TLS // Nil without TLS.
+	files    []tlsFiles // Nil without TLS.
 
 	unpermitted  bool // Its members are not told that they may found a cluster.
 	keepsNothing bool // Its standbys have no followers.

@@ -95,10 +95,7 @@ func (c *Coordinator) startMember(term, incarnation uint64) (*member, error) {
 	if err != nil { // Its files were whole a moment ago, and it may have left some of itself running.
 		giveUp(err)
 	}
-	if c.config.TLS != nil {
-		err = c.port.takeOverDialling(server)
-	}
-	if err != nil {
+	if err := c.port.takeOverDialling(server); err != nil {
 		listener.Close()
 		return nil, err
 	}
@@ -117,6 +114,7 @@ func (c *Coordinator) serverConfig(incarnation uint64) config.ServerConfig {
 		Name:              c.self.ID,
 		DataDir:           c.disk.current(),
 		PeerURLs:          self,
+		PeerTLSInfo:       transport.TLSInfo{ServerName: nobody},
 		Logger:            logger,
 		ServerFeatureGate: features.NewDefaultServerFeatureGate(c.self.ID, logger),
 
@@ -134,9 +132,6 @@ func (c *Coordinator) serverConfig(incarnation uint64) config.ServerConfig {
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: time.Second,
 		DowngradeCheckTime:          time.Hour,
-	}
-	if t := c.config.TLS; t != nil {
-		settings.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: t.CAFile, CertFile: t.CertFile, KeyFile: t.KeyFile, AllowedCNs: []string{nobody}}
 	}
 	return settings
 }

@@ -34,18 +34,14 @@ type raftPort struct {
 	endpoint   *rpc.Endpoint // For asking a member which incarnation it is of.
 	membership *coordinator.MembershipKeeper
 	memory     Memory
-	tls        *TLS                            // Nil for none.
+	tls        *tls.Config                     // Nil for none.
 	wrap       func(http.Handler) http.Handler // As Config.WrapRaft.
 	log        *slog.Logger
 }
 
 // servePeers returns when the server is closed.
 func (p raftPort) servePeers(server *http.Server, listener net.Listener) {
-	var config *tls.Config
-	if p.tls != nil {
-		config = p.tls.Config
-	}
-	_ = admission.ServeHTTP(server, impatientListener{listener}, config)
+	_ = admission.ServeHTTP(server, impatientListener{listener}, p.tls)
 }
 
 // impatientListener's connections fail a write that gets nowhere. Raft's writer takes a member's new stream only once its

@@ -33,7 +33,7 @@ func TestARevokedCertificateLosesItsOpenRaftConnections(t *testing.T) {
 	}
 	membership, log := coordinator.NewMembershipKeeper(coordinator.Membership{}, func(coordinator.Membership) {}), slog.New(slog.DiscardHandler)
 	own := &tls.Config{Certificates: []tls.Certificate{issue("c1")}, ClientAuth: tls.RequireAnyClientCert}
-	port := raftPort{membership: membership, endpoint: rpc.NewEndpoint("", rpc.TCP{}, log), tls: &TLS{Config: own}, log: log}
+	port := raftPort{membership: membership, endpoint: rpc.NewEndpoint("", rpc.TCP{}, log), tls: own, log: log}
 	listener, server := sure.Get(net.Listen("tcp", "127.0.0.1:0")), port.newPeerServer(new(member), http.HandlerFunc(endlessAnswers))
 	go port.servePeers(server, listener)
 	defer server.Close()
