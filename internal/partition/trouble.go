@@ -1,6 +1,9 @@
 package partition
 
-import "cmp"
+import (
+	"cmp"
+	"strings"
+)
 
 // Trouble is work that keeps failing in one range.
 type Trouble struct {
@@ -21,4 +24,11 @@ func (t Trouble) Compare(other Trouble) int {
 		return -1
 	}
 	return 1
+}
+
+// DescribeFailure is short enough for a heartbeat.
+func DescribeFailure(err error) string {
+	const maxBytes = 300
+	text := err.Error()
+	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")
 }

@@ -3,10 +3,10 @@ package main
 // outboxMutations break the outbox, and the delivery of blob events.
 var outboxMutations = []mutation{
 	{3, "the pump does not wait until entries are durable",
-		one("partition/server/outbox_pump.go", "awaitDurable(p.ctx, p.commits.whenDurable())", "p.ctx.Err()")},
+		one("partition/server/outbox/pump.go", "p.AwaitDurable()", "p.Ctx.Err()")},
 
 	{8, "a checkpoint forgets where outbox entries lie",
-		one("partition/server/commit_checkpoint.go", "next.Outbox = p.outbox.inTables()", "")},
+		one("partition/server/commit_checkpoint.go", "next.Outbox = p.outbox.InTables()", "")},
 
 	{8, "a merge keeps the outbox of only one half",
 		one("partition/server/formats.go", "append(merged.Outbox, part.Outbox...)", "part.Outbox")},
@@ -15,7 +15,7 @@ var outboxMutations = []mutation{
 		one("partition/server/formats.go", " touchesOutbox: true,", "")},
 
 	{16, "the pump deletes entries that were not delivered",
-		one("partition/server/outbox_pump.go", "p.remove(batch.entries[:delivered])", "p.remove(batch.entries)")},
+		one("partition/server/outbox/pump.go", "p.remove(batch.entries[:delivered])", "p.remove(batch.entries)")},
 
 	{16, "a deleted container takes its undelivered events with it", []edit{
 		{"object/events/events.go", "\npackage events\n", "\npackage events\n"}, // Its tests are the ones to run.

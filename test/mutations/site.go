@@ -22,7 +22,7 @@ var siteMutations = []mutation{
 		one("object/site/receive.go", "if update.Renewed {", "if false {")},
 
 	{11, "a write commits before the closed timestamp of a Last Sync Time",
-		one("partition/server/range_clock.go", " || at < c.closed.load()", "")},
+		one("partition/server/rangetime/clock.go", " || at < c.closed.load()", "")},
 	{11, "the Last Sync Time passes the closed timestamp of a range whose events are behind",
 		one("object/site/last_sync.go", "min(present, changes.closed())", "present")},
 	{11, "the Last Sync Time passes the closed timestamp of a range that is behind",

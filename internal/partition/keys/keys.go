@@ -165,3 +165,6 @@ func Parse(text string) ([]byte, error) {
 	key, err := url.PathUnescape(text)
 	return []byte(key), err
 }
+
+// SamePartition reports whether two keys have one partition key.
+func SamePartition(a, b []byte) bool { return bytes.Equal(Boundary(a), Boundary(b)) }

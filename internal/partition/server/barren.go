@@ -51,11 +51,11 @@ func (t *tx) NoteBarren(of partition.Interest, within keys.Interval, holds func(
 
 // inLatestState lets read see every record that has been applied, durable or not, and returns the last of those.
 func inLatestState(t *tx, read func()) (sequence uint64) {
-	snapshot, scan := t.snapshot, t.usage.scan
+	snapshot, scan := t.snapshot, t.scan
 	t.snapshot = t.r.tree.Latest(&txContext{t.r.life.ctx, t})
 	defer func() {
 		t.snapshot.Release()
-		t.snapshot, t.usage.scan = snapshot, scan
+		t.snapshot, t.scan = snapshot, scan
 	}()
 	read()
 	return t.snapshot.Seq()

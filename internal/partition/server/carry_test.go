@@ -93,25 +93,6 @@ func TestAReplicaNamesOnlyTheLendersThatFit(t *testing.T) {
 	}
 }
 
-func TestTheWatermarkPassesNoEntryWhereverADeliveryStops(t *testing.T) {
-	for name, stop := range map[string][]byte{
-		"at a mark":                partition.AppendEntryRow([]byte("acct/b"), partition.MarkChannel, 0),
-		"at another kind of entry": partition.AppendEntryRow([]byte("acct/b"), testChannel, 900),
-	} {
-		waiting := partition.AppendEntryRow([]byte("acct/b"), partition.ReplicaChannel, 500)
-		joined := cover([]pendingInterval{pendingAt(partition.AppendEntryRow([]byte("acct/a"), partition.ReplicaChannel, 400)), pendingAt(waiting)}, 1)
-		l := &lane{laneID: laneID{partition.ReplicaChannel, "acct"}}
-		batch := entryBatch{pump: pump{lane: l}, pending: joined, stoppedAt: stop}
-		if l.waiting = batch.leftAfter(0); l.oldest() != 400 {
-			t.Errorf("after a stop %s, the oldest stamp is %d", name, l.oldest())
-		}
-	}
-	inherited := lane{waiting: []pendingInterval{{Within: keys.Prefixed([]byte("acct/a"))}, {keys.Prefixed([]byte("acct/b")), 500}}}
-	if oldest := inherited.oldest(); oldest == 0 || oldest >= 500 {
-		t.Errorf("with an interval that has no stamp, the oldest is %d", oldest)
-	}
-}
-
 func TestMinimumVersionsAreMergedAndRaisedWithoutCopying(t *testing.T) {
 	const scopes = 2000
 	record := checkpointRecord{Format: checkpointFormat, MinVersions: map[string]uint64{}}

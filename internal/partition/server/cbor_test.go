@@ -8,8 +8,6 @@ import (
 
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
-		"savedLane":        savedLane{},
-		"pendingInterval":  pendingInterval{},
 		"checkpointRecord": checkpointRecord{},
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/server/rangetime"
 )
 
 func TestARangeGoesOnWhenTheTimeIsSetBack(t *testing.T) {
@@ -88,7 +89,7 @@ func TestARangeIsMergedOnlyOnceTheClusterHasCaughtUpWithIt(t *testing.T) {
 		}))
 		off.Store(0)
 		time.Sleep(time.Second)
-		if err := r.prepareToYield(b.Context(), merge); err != errAhead {
+		if err := r.prepareToYield(b.Context(), merge); err != rangetime.ErrAhead {
 			t.Errorf("the order got %v", err)
 		}
 		time.Sleep(2 * time.Minute)

@@ -86,7 +86,7 @@ func (r *Range) checkpointUntilOverloaded() (finished bool, err error) {
 // prepareToYield does while the range serves all of a yield that needs the manager.
 func (r *Range) prepareToYield(ctx context.Context, order partition.Order) error {
 	if order.Merge {
-		if err := r.clock.awaitCluster(ctx); err != nil {
+		if err := r.clock.AwaitCluster(ctx); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/collector"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/load"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
@@ -86,7 +87,7 @@ func (r *Range) newCollector() *collector.Collector {
 	s := r.server
 	return collector.New(collector.Config{
 		Rows: collectorRows{r}, Streams: s.config.Streams, Set: r.set, Blobs: r.blobs,
-		Expire: s.config.Application.Expire, Now: func() time.Time { return r.clock.now().time() },
+		Expire: s.config.Application.Expire, Now: func() time.Time { return r.clock.Now().Time() },
 		Copied: &s.counters.collectedBytes, Memory: s.collectorMemory,
 	})
 }
@@ -155,7 +156,7 @@ func (r *Range) runInternal(name string, key []byte, run func(partition.Tx) erro
 		j.command.Replication = partition.Local
 	}
 	// If the range has closed meanwhile, the job finds that out for itself.
-	_ = r.server.admission.Admit(r.life.ctx, admission.Work{Class: admission.Compaction, Cost: int64(requestCost)})
+	_ = r.server.admission.Admit(r.life.ctx, admission.Work{Class: admission.Compaction, Cost: int64(load.RequestCost)})
 	j.Run()
 	return <-outcome
 }

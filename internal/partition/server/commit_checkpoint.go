@@ -3,6 +3,7 @@ package server
 import (
 	"strake/internal/invariant"
 	"strake/internal/partition/attempts"
+	"strake/internal/partition/server/rangetime"
 )
 
 // This file has the commit pipeline's side of checkpoints: starting from one, and saying what the next one covers.
@@ -14,9 +15,9 @@ func (p *commitPipeline) restore(from *checkpointRecord, tree memtable) {
 	defer p.mu.Unlock()
 	p.memtable = tree
 	p.applied, p.durable, p.frozen, p.flushed = from.Logged, from.Logged, from.Logged, from.Logged
-	p.clock.restore(from)
+	p.clock.Restore(rangetime.Moment{Run: from.Clock, Offset: from.Offset}, from.Stored)
 	p.versions.restoreLocked(from)
-	p.outbox.restore(from.Outbox)
+	p.outbox.Restore(from.Outbox)
 	p.attempts = attempts.Open(p.life.assignment, from.Attempts, p.readClock().Uptime)
 	p.unflushed.bytes = 0
 	clear(p.discards)
@@ -30,7 +31,7 @@ func (p *commitPipeline) replay(record *record) error {
 	if record.attempt != 0 {
 		p.attempts.Inherit(record.attempt, record.reply)
 	}
-	p.clock.replay(record.at)
+	p.clock.Replay(record.at)
 	return p.applyLocked(record)
 }
 
@@ -41,7 +42,7 @@ func (p *commitPipeline) endReplay(log recordLog, blobs blobWatcher) {
 	p.log, p.blobs = log, blobs
 	p.durable, p.inherited = p.applied, p.applied
 	p.memtable.SetDurable(p.durable)
-	p.outbox.endReplay(p.clock.latest().timestamp())
+	p.outbox.EndReplay(p.clock.Latest().Timestamp())
 }
 
 // freeze sets the active memtable aside. Whatever is in a table is visible to reads,
@@ -51,7 +52,7 @@ func (p *commitPipeline) freeze() (durable <-chan error) {
 	defer p.mu.Unlock()
 	p.memtable.Freeze()
 	p.attempts.Freeze()
-	p.outbox.freeze()
+	p.outbox.Freeze()
 	p.frozen = p.applied
 	p.unflushed.bytes, p.unflushed.frozenBytes = 0, p.unflushed.frozenBytes+p.unflushed.bytes
 	p.flushWanted.Clear() // Whatever asked for a checkpoint until now gets this one.
@@ -67,17 +68,18 @@ func (p *commitPipeline) markFlushed() {
 	}
 	p.flushed, p.unflushed.frozenBytes = p.frozen, 0
 	p.attempts.Flush()
-	p.outbox.markFlushed()
+	p.outbox.MarkFlushed()
 }
 
 // nextCheckpoint returns all of a checkpoint record but the manifest of its tables.
 func (p *commitPipeline) nextCheckpoint() checkpointRecord {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	next := checkpointRecord{Format: checkpointFormat, Logged: p.flushed, NextExpiry: ticksOf(p.blobs.NextExpiry()), Attempts: p.attempts.Flushed()}
-	p.clock.save(&next)
+	next := checkpointRecord{Format: checkpointFormat, Logged: p.flushed, NextExpiry: rangetime.TicksOf(p.blobs.NextExpiry()), Attempts: p.attempts.Flushed()}
+	latest := p.clock.Latest()
+	next.Clock, next.Offset, next.Stored = latest.Run, latest.Offset, p.clock.LastStored()
 	p.versions.saveLocked(&next)
-	next.Outbox = p.outbox.inTables()
+	next.Outbox = p.outbox.InTables()
 	return next
 }
 

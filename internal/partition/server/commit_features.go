@@ -31,7 +31,7 @@ type emission struct {
 // dateEntriesLocked adds a command's outbox entries to its record. Commands do not commit in the order of their own times, so each entry takes one here.
 func (p *commitPipeline) dateEntriesLocked(e *effects) {
 	for _, m := range e.emitted {
-		e.record.at, e.record.touchesOutbox = p.clock.forWrite(p.clock.cluster.uptime()), true
-		e.record.batch.Put(partition.AppendEntryRow(m.boundary, m.channel, base.Ticks(e.record.at.timestamp())), m.row)
+		e.record.at, e.record.touchesOutbox = p.clock.ForWrite(p.clock.Cluster.Uptime()), true
+		e.record.batch.Put(partition.AppendEntryRow(m.boundary, m.channel, base.Ticks(e.record.at.Timestamp())), m.row)
 	}
 }

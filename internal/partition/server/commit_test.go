@@ -9,6 +9,8 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/collector"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/outbox"
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/rpc"
 )
 
@@ -36,8 +38,8 @@ func newPipelineRig(ctx context.Context) *pipelineRig {
 	g, shared := new(pipelineRig), new(resources)
 	shared.init(1<<30, nil)
 	g.commitPipeline = newCommitPipeline(commitConfig{
-		life: newLifecycle(ctx, firstRange.Assignment()), clock: &rangeClock{cluster: newClusterClock(func() time.Duration { return 0 })},
-		versions: newMinVersions(firstRange.Epoch), shared: shared, outbox: newOutbox(nil, firstRange.Bounds, nil),
+		life: newLifecycle(ctx, firstRange.Assignment()), clock: rangetime.NewClock(rangetime.NewCluster(func() time.Duration { return 0 })),
+		versions: newMinVersions(firstRange.Epoch), shared: shared, outbox: outbox.New(nil, firstRange.Bounds, nil),
 		readClock:     func() partition.ClockReading { return partition.ClockReading{Uptime: g.now} },
 		uptime:        func() time.Duration { return g.now },
 		onReadBlocked: func(sequence uint64) { g.blocked = sequence },

@@ -88,7 +88,7 @@ func (j *job) showsOrder() bool { return !j.isInternal() && j.command.Op != part
 // answerIfOwner gives an answer that no append of the job's own has confirmed.
 func (j *job) answerIfOwner() {
 	switch {
-	case !j.r.clock.hasStored(j.dependsOn):
+	case !j.r.clock.HasStored(j.dependsOn):
 		go j.answerOnceStored()
 	case j.ownership.isProven():
 		j.succeed()
@@ -110,9 +110,9 @@ func (j *job) startWrite() {
 	switch err := j.checkReady(); {
 	case err != nil:
 		j.fail(err)
-	case j.r.active.start(&j.active, j.deadline):
+	case j.r.active.Start(&j.active, j.deadline):
 		j.r.server.counters.waitedWrites.Add(1)
-		j.waitingSince = j.r.server.clock.uptime()
+		j.waitingSince = j.r.server.clock.Uptime()
 		j.watch.Enter(trace.Log, j.waitingSince)
 		j.r.log.AwaitReplicas((*waitingWrite)(j))
 	default:
@@ -135,14 +135,14 @@ func (w *waitingWrite) GivesUp() bool {
 
 func (w *waitingWrite) HeardReplicas() {
 	j := (*job)(w)
-	j.active.heard = true
+	j.active.Heard = true
 	j.ticket.StartInTurn(j)
 }
 
 // probeLog logs an empty record now and then while writes wait for the replicas, one of them since the
 // given uptime. Otherwise the log would never find out that a replica is gone.
 func (r *Range) probeLog(waitingSince time.Duration) {
-	now, last := r.server.clock.uptime(), r.logProbedAt.Load()
+	now, last := r.server.clock.Uptime(), r.logProbedAt.Load()
 	if now-max(waitingSince, time.Duration(last)) >= replicaTimeout && r.logProbedAt.CompareAndSwap(last, int64(now)) {
 		r.commits.appendTime()
 	}

@@ -8,6 +8,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/load"
 )
 
 const (
@@ -37,14 +38,14 @@ func (t *tx) Entries(boundary []byte, channel partition.Channel, from base.Ticks
 	t.view()
 	within := partition.EntryKeys(boundary, channel, from)
 	var oldest base.Ticks
-	t.r.commits.atLogEnd(func(uint64) { oldest = base.Ticks(t.r.outbox.oldestBeside(within.Start)) }) // The outbox then knows all that the view has.
+	t.r.commits.atLogEnd(func(uint64) { oldest = base.Ticks(t.r.outbox.OldestBeside(within.Start)) }) // The outbox then knows all that the view has.
 	if oldest == 0 {
 		within.Start = within.End
 	} else if oldest > from {
 		within = partition.EntryKeys(boundary, channel, oldest)
 	}
 	entries := t.Scan(within)
-	t.usage.scan.showsEntries = true
+	t.scan.showsEntries = true
 	return entries
 }
 
@@ -64,7 +65,7 @@ func (c *cursor) Next() bool {
 		_ = c.tx.note(c.Iterator.Err())
 		return false
 	}
-	c.tx.usage.rowsRead++
+	c.tx.usage.RowsRead++
 	if c.tx.note(c.tx.yield()) != nil {
 		return false
 	}
@@ -76,8 +77,8 @@ func (c *cursor) Next() bool {
 	return err == nil
 }
 
-// reached is a position past all that the cursor has covered, as an Interval's End.
-func (c *cursor) reached() []byte {
+// Reached is a position past all that the cursor has covered, as an Interval's End.
+func (c *cursor) Reached() []byte {
 	if c.onRow {
 		return keys.AfterPartition(c.Key())
 	}
@@ -91,21 +92,21 @@ func (c *cursor) Err() error         { return c.tx.failure }
 // keeps its processor, since others may be waiting for its locks.
 func (t *tx) yield() error {
 	const rowsPerClockReading = 32
-	if t.usage.rowsRead%rowsPerClockReading != 0 {
+	if t.usage.RowsRead%rowsPerClockReading != 0 {
 		return nil
 	}
 	if t.job.expired() {
 		return errExpired
 	}
 	clock := t.r.server.clock
-	now := clock.uptime()
-	if t.usage.rowsRead <= longScanRows && now-t.sliceBegan < scanSlice {
+	now := clock.Uptime()
+	if t.usage.RowsRead <= longScanRows && now-t.sliceBegan < scanSlice {
 		return nil
 	}
 	if err := t.detach(); err != nil || t.job.command.Effect != partition.Reads {
 		return err
 	}
-	if t.usage.rowsRead > longScanRows {
+	if t.usage.RowsRead > longScanRows {
 		if err := t.job.ticket.ReserveScan(t.r.life.ctx); err != nil {
 			return err
 		}
@@ -114,6 +115,15 @@ func (t *tx) yield() error {
 		return nil
 	}
 	err := t.job.ticket.Yield(t.r.life.ctx, min(now-t.sliceBegan, 4*scanSlice)) // The rest was a wait for a disk.
-	t.sliceBegan = clock.uptime()
+	t.sliceBegan = clock.Uptime()
 	return err
+}
+
+// load is what the command has done.
+func usageOf(t *tx) load.Usage {
+	used := t.usage
+	if t.scan != nil && used.RowsRead <= longScanRows {
+		used.Scan = t.scan
+	}
+	return used
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/server/load"
 	"strake/internal/wire"
 )
 
@@ -72,15 +73,15 @@ func TestASurgeIsReportedAtItsOwnRate(t *testing.T) {
 		"a surge":           {[]int{250, 250, 250, 250, 2500}, 10_000},
 		"its second report": {[]int{250, 250, 250, 2500, 2500}, 10_000},
 	} {
-		var meter loadMeter
+		var meter load.Meter
 		var report partition.RangeReport
-		meter.start(0)
+		meter.Start(0)
 		for i, requests := range tc.requests {
 			now := time.Duration(i+1) * partition.HeartbeatInterval
 			for range requests {
-				meter.charge([]byte("key"), usage{}, now)
+				meter.Charge([]byte("key"), load.Usage{}, now)
 			}
-			meter.fill(&report, now, false)
+			meter.Fill(&report, now, false)
 		}
 		if report.RequestsPerSecond != tc.want {
 			t.Errorf("%s: got %v requests a second, want %v", name, report.RequestsPerSecond, tc.want)
@@ -90,16 +91,16 @@ func TestASurgeIsReportedAtItsOwnRate(t *testing.T) {
 
 // After a late heartbeat the next may follow at once, and see only the clients catching up.
 func TestABurstBetweenCloseReportsDoesNotLowerTheRate(t *testing.T) {
-	var meter loadMeter
+	var meter load.Meter
 	var report partition.RangeReport
-	meter.start(0)
+	meter.Start(0)
 	var now time.Duration
 	for _, step := range []struct{ milliseconds, requests int }{{250, 2500}, {250, 2500}, {490, 4500}, {10, 500}} {
 		now += time.Duration(step.milliseconds) * time.Millisecond
 		for range step.requests {
-			meter.charge([]byte("key"), usage{}, now)
+			meter.Charge([]byte("key"), load.Usage{}, now)
 		}
-		meter.fill(&report, now, false)
+		meter.Fill(&report, now, false)
 	}
 	if want := 10_000.0; report.RequestsPerSecond != want {
 		t.Errorf("got %v requests a second, want %v", report.RequestsPerSecond, want)

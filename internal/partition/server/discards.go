@@ -22,7 +22,7 @@ type loggedDiscard struct {
 
 func (d recentDiscards) add(sequence uint64, batch lsm.Batch) {
 	for w := range batch.Writes() {
-		if w.Kind == lsm.KindDiscard && samePartition(w.Key, w.Value) {
+		if w.Kind == lsm.KindDiscard && keys.SamePartition(w.Key, w.Value) {
 			boundary := string(keys.Boundary(w.Key))
 			d[boundary] = append(d[boundary], loggedDiscard{keys.Interval{Start: bytes.Clone(w.Key), End: bytes.Clone(w.Value)}, sequence})
 		}

@@ -30,7 +30,7 @@ func (j *job) checkReady() error {
 
 // execute runs the job's command once, and sees to what follows.
 func (j *job) execute() {
-	r, now := j.r, j.r.server.clock.uptime()
+	r, now := j.r, j.r.server.clock.Uptime()
 	j.reply, j.refusal, j.hasRun = nil, nil, true
 	j.watch.Enter(trace.Owner, now)
 	tx := beginTx(j, now)
@@ -41,8 +41,8 @@ func (j *job) execute() {
 	}
 	// Renames that wait for a backup keep asking. If that were load it would split the range, and so end the pause.
 	if !j.isInternal() && (j.refusal == nil || j.refusal.Code != partition.MovesPaused) {
-		tx.usage.bytes += len(j.request.Args) + len(j.request.Body) + len(reply)
-		r.load.charge(j.request.Key, tx.usage, now)
+		tx.usage.Bytes += len(j.request.Args) + len(j.request.Body) + len(reply)
+		r.load.Charge(j.request.Key, usageOf(tx), now)
 	}
 
 	if err == errNoMemory {
@@ -63,7 +63,7 @@ func (j *job) execute() {
 		j.seesLatest = true
 		j.Run()
 	case err == errSpansKeys:
-		r.active.span(&j.active)
+		r.active.Span(&j.active)
 		j.start()
 	case err == errUnclocked:
 		if err := j.awaitClock(); err != nil {
@@ -82,17 +82,17 @@ func (j *job) execute() {
 func (t *tx) commit() (disposition, error) {
 	r, j := t.r, t.job
 	switch reads := j.command.Effect == partition.Reads; {
-	case reads && t.inTime.bearsOn(t.spansKeys):
+	case reads && t.inTime.BearsOn(t.spansKeys):
 		return answerNow, errUnclocked
 	case reads && j.seesLatest:
 		j.enterStage(trace.Log)
 		fallthrough
 	case reads:
 		return r.commits.commitRead(j, &t.effects)
-	case (t.spansKeys || t.readsBeyond) && j.active.active && !j.active.spanning:
+	case (t.spansKeys || t.readsBeyond) && j.active.Active && !j.active.Spanning:
 		return answerNow, errSpansKeys
 	}
-	if !j.isInternal() && !j.active.heard {
+	if !j.isInternal() && !j.active.Heard {
 		invariant.Broken("a write to range %d has run without its turn: %+v", r.assignment.Range, j.active)
 	}
 	if j.refusal == nil && t.wrote() {

@@ -31,7 +31,7 @@ func (r *Range) holdsUpMove(key []byte) bool {
 			return true
 		}
 	}
-	return r.server.movePauses.cover(key, r.server.clock.uptime())
+	return r.server.movePauses.cover(key, r.server.clock.Uptime())
 }
 
 // holdsUpDeliveries heeds any tenant's halt, since partition.Moves does not tell whose events have moved.

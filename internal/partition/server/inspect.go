@@ -103,3 +103,7 @@ func (r *Range) weighRows(ctx context.Context, add func(key []byte, bytes int64)
 	defer snapshot.Release()
 	return snapshot.EachWeight(add)
 }
+
+func (r *Range) hotKeys(context.Context) ([]partition.HotKey, error) {
+	return r.load.HotKeys(r.server.clock.Uptime()), nil
+}

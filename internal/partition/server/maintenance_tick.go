@@ -34,7 +34,7 @@ func (s *Server) maintenanceTick() {
 	var compactions []wantedCompaction
 	var active, frozen, tables int64
 	var flushesAwaited bool
-	now := s.clock.uptime()
+	now := s.clock.Uptime()
 	ranges := s.allRanges()
 	totals := serverTotals{ranges: len(ranges), loggedBytes: s.counters.loggedBytes.Load()}
 	linkRate, seenFull := s.config.Streams.Window().BytesPerSecond()

@@ -16,6 +16,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/outbox"
 	"strake/internal/wire"
 )
 
@@ -30,7 +31,7 @@ type recipient struct {
 
 func (c *recipient) install(s *Server) {
 	c.got = map[string][]string{}
-	s.largeLanes.TryAcquire(largeLanes)
+	s.largeLanes.TryAcquire(outbox.LargeLanes)
 	s.config.Application.Consumers = map[partition.Channel]partition.Consumer{
 		testChannel: {BatchEntries: 100, BatchBytes: 1 << 20, Linger: 10 * time.Millisecond, Deliver: c.deliver},
 	}
@@ -92,10 +93,8 @@ func TestALongBacklogTakesLittleMemoryAndOutlastsItsOwners(t *testing.T) {
 					r = b.takeOver()
 				}
 			}
-			r.outbox.mu.Lock()
-			inMemory := r.outbox.lanes[laneID{testChannel, "acct"}].waitingBytes
-			r.outbox.mu.Unlock()
-			if saved := sizeOfAll(r.outbox.inTables()[0].Pending); saved > maxSavedOutboxBytes || inMemory > maxLaneBytes {
+			inMemory := r.outbox.LaneBytes(testChannel, "acct")
+			if saved := outbox.SizeOfAll(r.outbox.InTables()[0].Pending); saved > outbox.MaxSavedOutboxBytes || inMemory > outbox.MaxLaneBytes {
 				b.Errorf("the backlog takes %d bytes of memory, and %d of a checkpoint", inMemory, saved)
 			}
 			time.Sleep(time.Minute)
@@ -164,48 +163,22 @@ func TestRestoredEntriesGoBeforeNewerOnes(t *testing.T) {
 	}, c.install)
 }
 
-func TestACoverHoldsEveryKeyInOrder(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	for range 300 {
-		pending := make([]pendingInterval, 1+random.IntN(40))
-		for i := range pending {
-			start := random.IntN(900)
-			pending[i] = pendingInterval{keys.Interval{Start: fmt.Appendf(nil, "%03d", start), End: fmt.Appendf(nil, "%03d", start+1+random.IntN(30))}, ticks(1 + random.IntN(99))}
-		}
-		limit := random.IntN(1500)
-		covering := cover(pending, limit)
-		for i := 1; i < len(covering); i++ {
-			if covering[i-1].Within.EndsAfter(covering[i].Within.Start) || sizeOfAll(covering) > limit {
-				t.Fatalf("%v is out of order, or takes over %d bytes", covering, limit)
-			}
-		}
-		for _, p := range pending {
-			holds := func(c pendingInterval) bool {
-				return c.Within.Intersect(p.Within).String() == p.Within.String() && c.Oldest <= p.Oldest
-			}
-			if !slices.ContainsFunc(covering, holds) {
-				t.Fatalf("%v does not hold %v", covering, p)
-			}
-		}
-	}
-}
-
 func TestSplitsAndMergesPassTheOutboxOn(t *testing.T) {
 	checkpointOf := func(key string) []byte {
-		o, batch := newOutbox(nil, keys.Interval{}, nil), lsm.Batch{}
+		o, batch := outbox.New(nil, keys.Interval{}, nil), lsm.Batch{}
 		batch.Put(partition.AppendEntryRow([]byte(key), testChannel, 1))
-		o.apply(batch)
-		o.freeze()
-		o.markFlushed()
-		return wire.Marshal(checkpointRecord{Format: checkpointFormat, Outbox: o.inTables()})
+		o.Apply(batch)
+		o.Freeze()
+		o.MarkFlushed()
+		return wire.Marshal(checkpointRecord{Format: checkpointFormat, Outbox: o.InTables()})
 	}
 	merged, _, err := mergeCheckpoints([][]byte{checkpointOf("acct/a"), checkpointOf("acct/z")})
 	left, right := keys.Interval{End: []byte("acct/m")}, keys.Interval{Start: []byte("acct/m")}
 	for _, bounds := range []keys.Interval{{}, left, right} {
-		heir := newOutbox(nil, bounds, nil)
-		heir.restore(merged.Outbox)
-		if err != nil || heir.overlaps(left) != bounds.Overlaps(left) || heir.overlaps(right) != bounds.Overlaps(right) {
-			t.Errorf("the range %s has inherited %+v: %v", bounds, heir.inTables(), err)
+		heir := outbox.New(nil, bounds, nil)
+		heir.Restore(merged.Outbox)
+		if err != nil || heir.Overlaps(left) != bounds.Overlaps(left) || heir.Overlaps(right) != bounds.Overlaps(right) {
+			t.Errorf("the range %s has inherited %+v: %v", bounds, heir.InTables(), err)
 		}
 	}
 }

@@ -1,12 +1,12 @@
 package server
 
 import (
-	"bytes"
 	"math"
 	"time"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/conflict"
 	"strake/internal/rpc"
 )
 
@@ -26,35 +26,28 @@ var (
 	errOvertaken = rpc.Errorf(rpc.Unavailable, "a read has shown a later time than the write went by")
 )
 
-// conflict says whether some writes bear on a read: if it keeps to its partition key, and if it goes beyond.
-type conflict struct{ withinKey, acrossKeys bool }
-
-func (c conflict) bearsOn(spansKeys bool) bool { return c.withinKey || c.acrossKeys && spansKeys }
-
 // conflictLocked is the conflict between a read of key and the clients' pending writes that match.
-func (p *commitPipeline) conflictLocked(key []byte, matches func(waiter) bool) (c conflict) {
+func (p *commitPipeline) conflictLocked(key []byte, matches func(waiter) bool) (c conflict.Overlap) {
 	for _, w := range p.waiters {
 		if w.wrote && !w.job.isInternal() && matches(w) {
-			c.acrossKeys = true
-			c.withinKey = c.withinKey || w.spansKeys || samePartition(w.job.request.Key, key)
+			c.AcrossKeys = true
+			c.WithinKey = c.WithinKey || w.spansKeys || keys.SamePartition(w.job.request.Key, key)
 		}
 	}
 	return c
 }
-
-func samePartition(a, b []byte) bool { return bytes.Equal(keys.Boundary(a), keys.Boundary(b)) }
 
 // beginRead must come before a read's snapshot, or a write could become durable unseen between the two.
 func (p *commitPipeline) beginRead(j *job, e *effects, now partition.ClockReading) {
 	if j.command.Op != partition.Resolve.Op {
 		e.overdue = p.overdueFor(j.request.Key, now)
 	}
-	e.readHighWater = p.clock.readHighWater.load()
+	e.readHighWater = p.clock.LastRead()
 }
 
-func (p *commitPipeline) overdueFor(key []byte, now partition.ClockReading) conflict {
+func (p *commitPipeline) overdueFor(key []byte, now partition.ClockReading) conflict.Overlap {
 	if now.ProcessIncarnation == p.overdueRun.Load() && int64(now.Uptime) < p.nextOverdue.Load() {
-		return conflict{}
+		return conflict.Overlap{}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -78,21 +71,21 @@ func (p *commitPipeline) commitRead(j *job, e *effects) (disposition, error) {
 		return answerNow, err
 	}
 	switch {
-	case !j.seesLatest && e.overdue.bearsOn(e.spansKeys):
+	case !j.seesLatest && e.overdue.BearsOn(e.spansKeys):
 		return answerNow, errOvertakes
 	case !j.seesLatest && e.dependsOn == 0:
 		return answerNow, nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.clock.noteRead(e.dependsOn)
+	p.clock.NoteRead(e.dependsOn)
 	seen := max(e.seen, p.inherited)
 	switch {
 	case !p.life.serves(j.command):
 		return answerNow, p.life.notOwner()
 	case !j.seesLatest:
 		isEarlier := func(w waiter) bool { return w.at < e.dependsOn }
-		if seen < p.durable || p.conflictLocked(j.request.Key, isEarlier).bearsOn(e.spansKeys) {
+		if seen < p.durable || p.conflictLocked(j.request.Key, isEarlier).BearsOn(e.spansKeys) {
 			return answerNow, errOvertakes
 		}
 		return answerNow, nil

@@ -10,6 +10,10 @@ import (
 	"strake/internal/partition/credit"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/conflict"
+	"strake/internal/partition/server/load"
+	"strake/internal/partition/server/outbox"
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
 )
@@ -29,20 +33,20 @@ type Range struct {
 	life        *lifecycle       // Says whether the range is opening, serving or closing.
 	queue       *requestQueue    // Keeps requests while the range changes hands.
 	writes      *writeController // Decides whether a write starts or is rejected.
-	clock       *rangeClock      // Issues timestamps that never go back.
+	clock       *rangetime.Clock // Issues timestamps that never go back.
 	timeStore   *timeStore       // Records the clock where the next owner will find it.
 	versions    *minVersions     // Rejects requests that rest on an outdated catalog.
 	commits     *commitPipeline  // Orders writes, and tracks which are durable.
-	active      *activeWrites    // Keeps an overdue write from following a later request.
-	outbox      *outbox          // Knows where the entries lie that are yet to be delivered.
+	active      *conflict.Writes // Keeps an overdue write from following a later request.
+	outbox      *outbox.Outbox   // Knows where the entries lie that are yet to be delivered.
 	maintenance *maintenance     // Runs flushes, compactions and garbage collection.
 
 	accounts *credit.Accounts // Guarded by the server's creditor.
-	latches  latches
-	load     loadMeter
+	latches  conflict.Latches
+	load     load.Meter
 
 	replaying       atomic.Pointer[client.Set] // For heartbeats, which report the progress of a replay.
-	inheritedExpiry ticks                      // No row that the range inherited expires earlier. Only the opening uses it.
+	inheritedExpiry rangetime.Ticks            // No row that the range inherited expires earlier. Only the opening uses it.
 	watchingLog     atomic.Bool                // abandonLogIfStuck is running.
 	logProbedAt     atomic.Int64               // The uptime at which probeLog last logged a record.
 }
@@ -66,21 +70,21 @@ func newRange(s *Server, assigned partition.Range) *Range {
 	r.life = newLifecycle(s.ctx, r.assignment)
 	r.queue = &requestQueue{life: r.life}
 	r.writes = new(writeController)
-	r.clock = &rangeClock{cluster: s.clock}
-	r.active = new(activeWrites)
+	r.clock = rangetime.NewClock(s.clock)
+	r.active = new(conflict.Writes)
 	r.versions = newMinVersions(assigned.Epoch)
-	r.outbox = newOutbox(s.config.Application.Consumers, r.bounds, s.largeLanes)
+	r.outbox = outbox.New(s.config.Application.Consumers, r.bounds, s.largeLanes)
 	r.commits = newCommitPipeline(commitConfig{
 		life: r.life, clock: r.clock, versions: r.versions, outbox: r.outbox, shared: &s.resources,
-		readClock: s.readClock, uptime: s.clock.uptime, onReadBlocked: r.watchLog,
+		readClock: s.readClock, uptime: s.clock.Uptime, onReadBlocked: r.watchLog,
 	})
 	r.maintenance = newMaintenance(maintenanceConfig{
 		life: r.life, storage: &r.storage, commits: r.commits, writes: r.writes, shared: &s.resources, bounds: r.bounds, logger: r.logger,
-	}, s.clock.uptime())
+	}, s.clock.Uptime())
 	r.timeStore = newTimeStore(r.clock, r.maintenance.checkpoints.commitMirrored, r.commits.appendTime)
-	r.accounts = s.credit.budget.NewAccounts()
-	r.load.onLoad = s.pacer.Wake
-	r.load.start(s.clock.uptime())
+	r.accounts = s.credit.NewAccounts()
+	r.load.OnLoad = s.pacer.Wake
+	r.load.Start(s.clock.Uptime())
 	return r
 }
 
@@ -97,9 +101,18 @@ func (r *Range) run(prepared *standby, order partition.OpenRequest) {
 		r.life.end(err)
 	} else {
 		r.serve()
-		r.outbox.serve(r.startPump)
-		r.maintenance.run(r.server.clock.uptime)
+		r.startPumps()
+		r.maintenance.run(r.server.clock.Uptime)
 	}
 	r.close()
-	r.outbox.close()
+	r.outbox.Close()
+}
+
+// startPumps has the range's outbox deliver its entries.
+func (r *Range) startPumps() {
+	m := r.maintenance.maintenanceConfig
+	r.outbox.Serve(&outbox.Host{
+		Ctx: m.ctx, Tree: r.tree, Collector: r.collector, ParseRow: parseRow, RunInternal: r.runInternal, Retry: m.retry, IsPaused: r.holdsUpDeliveries,
+		AwaitDurable: func() error { return awaitDurable(m.ctx, r.commits.whenDurable()) },
+	})
 }

@@ -162,7 +162,7 @@ func TestSamplesSayHowFarShortScansReach(t *testing.T) {
 				cursor := public.Scan(keys.Interval{Start: row("b"), End: tc.end})
 				for i := 0; i < tc.rows && cursor.Next(); i++ {
 				}
-				if got := public.(*tx).usage.scanned([]byte("b")); !reflect.DeepEqual(got, tc.want) {
+				if got := usageOf(public.(*tx)).Scanned([]byte("b")); !reflect.DeepEqual(got, tc.want) {
 					b.Errorf("%d rows before %q covered %v, want %v", tc.rows, tc.end, got, tc.want)
 				}
 			}))

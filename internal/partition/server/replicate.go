@@ -58,13 +58,13 @@ func (t *tx) Standing(tenant string) partition.Standing {
 }
 
 func (t *tx) Watermark(tenant string, channels ...partition.Channel) time.Time {
-	mark := t.now().timestamp()
+	mark := t.now().Timestamp()
 	t.r.commits.atLogEnd(func(uint64) { // Any entry that is not in the outbox by now gets a later stamp.
-		if oldest := t.r.outbox.oldest(tenant, channels); oldest != 0 {
+		if oldest := t.r.outbox.Oldest(tenant, channels); oldest != 0 {
 			mark = min(mark, oldest-1)
 		}
 	})
-	return mark.time()
+	return mark.Time()
 }
 
 func (t *tx) ForgetDiscards() bool {
@@ -111,7 +111,7 @@ func (t *tx) replicate() *partition.Refusal {
 			continue
 		case standing.Role != partition.Primary && (standing.Role != partition.Draining || !t.r.server.config.Application.Drains(t.job.command, w.Key)):
 			return partition.ErrNotPrimary
-		case w.Kind == lsm.KindDiscard && !samePartition(w.Key, w.Value): // The other site makes its own, for its own ranges.
+		case w.Kind == lsm.KindDiscard && !keys.SamePartition(w.Key, w.Value): // The other site makes its own, for its own ranges.
 			continue
 		}
 		builder := replicas[string(keys.Boundary(w.Key))]

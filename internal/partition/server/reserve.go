@@ -15,7 +15,7 @@ type ask job
 func (s *Server) receiveReserve(call rpc.Call, body []byte) {
 	request := wire.NewReader(call.Keep(body))
 	bytes, timeout := int(min(request.Uint(), rpc.MaxBodyBytes)), time.Duration(request.Int())
-	j, now := &job{call: call}, s.clock.uptime()
+	j, now := &job{call: call}, s.clock.Uptime()
 	demand, err := j.decode(s, request.Rest(), now)
 	if err != nil {
 		call.Fail(err)
@@ -26,7 +26,7 @@ func (s *Server) receiveReserve(call rpc.Call, body []byte) {
 	j.enterBudget((*ask)(j), demand)
 }
 
-func (a *ask) creditDecided() {
+func (a *ask) CreditDecided() {
 	j := (*job)(a)
 	var err error
 	switch {
@@ -41,7 +41,7 @@ func (a *ask) creditDecided() {
 		j.fail(err)
 		return
 	}
-	id, grant := j.r.server.credit.reserve(&j.claim)
+	id, grant := j.r.server.credit.Reserve(&j.claim)
 	j.call.WithCredit(uint64(grant)).Reply(wire.AppendUint(nil, uint64(id)))
 }
 
@@ -54,6 +54,6 @@ func (s *Server) receiveCancel(call rpc.Call, body []byte) {
 // cancel frees a reservation, unless it has been used or freed already.
 func (s *Server) cancel(id partition.Reservation) {
 	if id != 0 {
-		s.credit.cancel(id)
+		s.credit.Cancel(id)
 	}
 }

@@ -49,5 +49,5 @@ func (t *tx) Skew(tenant string) partition.Skew {
 }
 
 func (t *tx) LeastRunTime() time.Time {
-	return time.Unix(0, t.r.server.clock.read().Run).Add(t.skews.at(t.job.request.Key))
+	return time.Unix(0, t.r.server.clock.Read().Run).Add(t.skews.at(t.job.request.Key))
 }

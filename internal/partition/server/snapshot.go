@@ -40,7 +40,7 @@ func (r *Range) snapshot(ctx context.Context) (s partition.Snapshot, err error) 
 	if err := r.maintenance.compactions.separateSecrets(ctx); err != nil {
 		return s, err
 	}
-	now := r.server.clock.uptime()
+	now := r.server.clock.Uptime()
 	urgent := r.versions.halts.Load() != nil || r.server.movePauses.holdUpRenames(r.bounds, now)
 	if !urgent && wait.Sleep(r.life.ctx, snapshotDelay(now, r.assignment.Range, r.server.memtableBytes.Load())) != nil {
 		return s, r.life.notOwner()
@@ -68,12 +68,12 @@ func (v *scopeVersions) moves() partition.Moves {
 }
 
 func (s *Server) pauseMoves(_ context.Context, pause partition.Pause) (rpc.None, error) {
-	s.movePauses.apply(pause, s.clock.uptime())
+	s.movePauses.apply(pause, s.clock.Uptime())
 	return rpc.None{}, nil
 }
 
 func (s *Server) deliveriesArePaused() bool {
-	return s.movePauses.any(s.clock.uptime(), func(tenant string) bool { return tenant == partition.Deliveries })
+	return s.movePauses.any(s.clock.Uptime(), func(tenant string) bool { return tenant == partition.Deliveries })
 }
 
 // movePauses are those that backups have asked of a server.

@@ -52,10 +52,8 @@ func TestRenamesThatWaitForABackupAreNoLoad(t *testing.T) {
 		b.must(b.send(r, move, time.Second))
 		must.Get(r.server.pauseMoves(b.Context(), partition.Pause{Tenant: "account"}))
 		err := b.send(r, move, time.Second)
-		r.load.mu.Lock()
-		defer r.load.mu.Unlock()
-		if err == nil || r.load.totals.requests != 1 {
-			b.Errorf("the paused move gave %v, and %d requests were counted", err, r.load.totals.requests)
+		if err == nil || r.load.RequestCount() != 1 {
+			b.Errorf("the paused move gave %v, and %d requests were counted", err, r.load.RequestCount())
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"strake/internal/partition"
+	"strake/internal/partition/server/rangetime"
 )
 
 // Stats describes a server. Counts run from its start.
@@ -51,7 +52,7 @@ func (s *Server) Stats() Stats {
 			runs := r.tree.Stats().Runs
 			stats.RetainedLogBytes += r.tree.Stats().RetainedBytes
 			stats.Runs, stats.MostRuns = stats.Runs+runs, max(stats.MostRuns, runs)
-			stats.CompactionDebtBytes += r.tree.CompactionDebt(r.maintenance.compactions.mode(s.clock.uptime()))
+			stats.CompactionDebtBytes += r.tree.CompactionDebt(r.maintenance.compactions.mode(s.clock.Uptime()))
 		}
 	}
 	return stats
@@ -62,7 +63,7 @@ func (s *Server) Backlogs() (backlogs []partition.Backlog) {
 	const maxReported = 128
 	for _, r := range s.allRanges() {
 		if r.life.isServing() {
-			backlogs = r.outbox.appendBacklogs(backlogs, func() ticks { return r.clock.forRead(s.clock.uptime()).timestamp() })
+			backlogs = r.outbox.AppendBacklogs(backlogs, func() rangetime.Ticks { return r.clock.ForRead(s.clock.Uptime()).Timestamp() })
 			backlogs = r.versions.appendRoles(backlogs, r.bounds)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -23,7 +24,7 @@ var errTimeNotStored = rpc.Errorf(rpc.Unavailable, "the answer depends on a time
 // a write has seen to that. Otherwise the checkpoint record is tried first, since it needs no third rack and a
 // log record that is stuck holds up flushes. The log, which needs no coordinators, is tried second.
 type timeStore struct {
-	clock *rangeClock
+	clock *rangetime.Clock
 	turn  wait.Slots // One store runs at a time.
 
 	// commitCheckpoint commits a checkpoint record with the clock's high-water mark. It returns
@@ -34,28 +35,28 @@ type timeStore struct {
 	appendTime func() <-chan error
 }
 
-func newTimeStore(clock *rangeClock, commitCheckpoint func(context.Context) error, appendTime func() <-chan error) *timeStore {
+func newTimeStore(clock *rangetime.Clock, commitCheckpoint func(context.Context) error, appendTime func() <-chan error) *timeStore {
 	return &timeStore{clock: clock, turn: wait.NewSlots(1), commitCheckpoint: commitCheckpoint, appendTime: appendTime}
 }
 
 // store reports whether the moment was stored within maxStoreWait.
-func (s *timeStore) store(ctx context.Context, moment ticks) bool {
+func (s *timeStore) store(ctx context.Context, moment rangetime.Ticks) bool {
 	ctx, cancel := context.WithTimeout(ctx, maxStoreWait)
 	defer cancel()
 	_ = withSlot(ctx, s.turn, func() error { return s.storePresent(ctx, moment) })
-	return s.clock.hasStored(moment)
+	return s.clock.HasStored(moment)
 }
 
 // storePresent stores the present and not just the moment, which also does for every other lease that is over by now.
-func (s *timeStore) storePresent(ctx context.Context, moment ticks) error {
-	if s.clock.hasStored(moment) {
+func (s *timeStore) storePresent(ctx context.Context, moment rangetime.Ticks) error {
+	if s.clock.HasStored(moment) {
 		return nil
 	}
-	s.clock.highWater.raise(max(moment, s.clock.now()))
+	s.clock.Advance(max(moment, s.clock.Now()))
 	committed := make(chan error, 1)
 	go func() { committed <- s.storeInCheckpoint(ctx) }()
 	var logged <-chan error
-	for timeout := time.After(checkpointTimeout); !s.clock.hasStored(moment); {
+	for timeout := time.After(checkpointTimeout); !s.clock.HasStored(moment); {
 		select {
 		case <-committed:
 		case <-logged:
@@ -69,11 +70,11 @@ func (s *timeStore) storePresent(ctx context.Context, moment ticks) error {
 }
 
 func (s *timeStore) storeInCheckpoint(ctx context.Context) error {
-	at := s.clock.highWater.load()
+	at := s.clock.LastWritten()
 	if err := s.commitCheckpoint(ctx); err != nil {
 		return err
 	}
-	s.clock.noteStored(at)
+	s.clock.NoteStored(at)
 	return nil
 }
 

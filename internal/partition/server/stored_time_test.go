@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -94,8 +95,8 @@ func TestALeaseIsNotShownAsOverWhileARebuildWouldForgetTheTime(t *testing.T) {
 			t.Errorf("the read got %v", err)
 		}
 		b.must(r.maintenance.checkpoints.commitWith(b.Context(), func(encoded []byte, drop []stream.ExtentID) error {
-			if next, _, err := mergeCheckpoints([][]byte{encoded}); err != nil || next.Stored >= ticksOf(leaseEnds) {
-				t.Errorf("a next owner would rely on %v: %v", next.Stored.time(), err)
+			if next, _, err := mergeCheckpoints([][]byte{encoded}); err != nil || next.Stored >= rangetime.TicksOf(leaseEnds) {
+				t.Errorf("a next owner would rely on %v: %v", next.Stored.Time(), err)
 			}
 			return r.set.Commit(encoded, drop) // The wait for the mirror has not held it up.
 		}))
@@ -112,15 +113,15 @@ func TestANextOwnerReliesOnlyOnATimeThatARebuildWouldKeep(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
 		b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) }))
-		written := r.clock.highWater.load()
+		written := r.clock.LastWritten()
 		b.must(r.maintenance.checkpoints.checkpoint(b.Context()))
-		r.clock.highWater.raise(written + ticksPerSecond)
+		r.clock.Advance(written + rangetime.TicksPerSecond)
 		b.must(r.maintenance.checkpoints.commitWith(b.Context(), r.set.Commit))
 		r.life.end(errExpired)
 		time.Sleep(5 * time.Second)
 		next := b.openRange(partition.Range{ID: firstRange.ID, Epoch: r.assignment.Epoch + 1})
-		if !next.clock.hasStored(written) || next.clock.hasStored(written+ticksPerSecond) {
-			t.Errorf("it relies on %d, and the last write was at %d", next.clock.stored.load(), written)
+		if !next.clock.HasStored(written) || next.clock.HasStored(written+rangetime.TicksPerSecond) {
+			t.Errorf("it relies on %d, and the last write was at %d", next.clock.LastStored(), written)
 		}
 	})
 }

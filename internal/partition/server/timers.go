@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"strake/internal/partition/clustertime"
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/rpc"
 )
 
@@ -18,24 +19,24 @@ var (
 
 // timerStart is what a command knew of the time when it started its timers.
 type timerStart struct {
-	latest ticks         // The latest that the cluster's run time could be, or zero if it has started none.
-	jumped time.Duration // The sum of the deadline clock's jumps by then.
+	latest rangetime.Ticks // The latest that the cluster's run time could be, or zero if it has started none.
+	jumped time.Duration   // The sum of the deadline clock's jumps by then.
 }
 
 // startTimer takes the uptime at which the command has read its time.
 func (s *Server) startTimer(uptime time.Duration) (timerStart, error) {
-	jumped := s.clock.jumped()
-	latest, ok := s.clock.follower.Latest(clustertime.Instant{Uptime: uptime, Jumped: jumped})
-	if !ok || s.clock.follower.MayHaveMissed(jumped) > clustertime.MaxJump {
+	jumped := s.clock.Jumped()
+	latest, ok := s.clock.Follower.Latest(clustertime.Instant{Uptime: uptime, Jumped: jumped})
+	if !ok || s.clock.Follower.MayHaveMissed(jumped) > clustertime.MaxJump {
 		s.pacer.Wake()
 	}
 	if !ok {
 		return timerStart{}, errTimeIsStale
 	}
-	return timerStart{ticks(latest / int64(tick)), jumped}, nil
+	return timerStart{rangetime.Ticks(latest / int64(rangetime.Tick)), jumped}, nil
 }
 
 // isOff reports whether a pause has come to light since the timers were started.
-func (t timerStart) isOff(clock *clusterClock) bool {
-	return t.latest != 0 && clock.jumped()-t.jumped > clustertime.MaxJump
+func (t timerStart) isOff(clock *rangetime.Cluster) bool {
+	return t.latest != 0 && clock.Jumped()-t.jumped > clustertime.MaxJump
 }

@@ -8,6 +8,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/clustertime"
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/rpc"
 	"strake/internal/wire"
 )
@@ -60,9 +61,9 @@ func TestARecordHasAnOffsetOnlyIfItIsNotZero(t *testing.T) {
 		0:  wire.AppendUint(nil, run), // As in format 6.
 		-5: {0x80, 0x80, 0xba, 0x89, 0x8f, 0xad, 0x99, 0x9e, 0x40, 0x09},
 	} {
-		encoded := moment{run, offset}.appendTo(nil)
+		encoded := appendMoment(nil, rangetime.Moment{Run: run, Offset: offset})
 		r := wire.NewReader(encoded)
-		if got := readMoment(&r); string(encoded) != string(want) || got != (moment{run, offset}) || r.Len() != 0 {
+		if got := readMoment(&r); string(encoded) != string(want) || got != (rangetime.Moment{Run: run, Offset: offset}) || r.Len() != 0 {
 			t.Errorf("an offset of %d is encoded as %#v, and read as %v", offset, encoded, got)
 		}
 	}
@@ -188,11 +189,11 @@ func TestASlowLinkEndsNoTimerEarly(t *testing.T) {
 func TestAMergeWaitsForARangeThatIsALittleAhead(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
-		for lead, want := range map[time.Duration]error{0: nil, 200 * time.Millisecond: nil, time.Second: errAhead} {
+		for lead, want := range map[time.Duration]error{0: nil, 200 * time.Millisecond: nil, time.Second: rangetime.ErrAhead} {
 			time.Sleep(time.Second)
 			ahead := time.Now().Add(lead)
-			r.clock.highWater.raise(ticksOf(ahead))
-			if err := r.clock.awaitCluster(b.Context()); err != want || err == nil && time.Until(ahead) > 0 {
+			r.clock.Advance(rangetime.TicksOf(ahead))
+			if err := r.clock.AwaitCluster(b.Context()); err != want || err == nil && time.Until(ahead) > 0 {
 				t.Errorf("with a lead of %v: got %v, with %v left", lead, err, time.Until(ahead))
 			}
 		}

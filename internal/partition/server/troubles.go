@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -65,17 +64,10 @@ func (t *troubles) appendTo(dst []partition.Trouble, id partition.RangeID) []par
 	defer t.mu.Unlock()
 	for work, one := range t.byWork {
 		if work == partition.ReadingRows || one.last.Sub(one.first) >= reportTroubleAfter {
-			dst = append(dst, partition.Trouble{Range: id, Work: work, Failure: describeFailure(one.err)})
+			dst = append(dst, partition.Trouble{Range: id, Work: work, Failure: partition.DescribeFailure(one.err)})
 		}
 	}
 	return dst
-}
-
-// describeFailure is short enough for a heartbeat.
-func describeFailure(err error) string {
-	const maxBytes = 300
-	text := err.Error()
-	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")
 }
 
 // troubles returns the gravest of those of the server's ranges.

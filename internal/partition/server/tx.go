@@ -15,6 +15,9 @@ import (
 	"strake/internal/partition/collector"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/conflict"
+	"strake/internal/partition/server/load"
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -44,10 +47,11 @@ type tx struct {
 	lenders  lenders
 	viewing  bool // The snapshot has been taken.
 
-	inTime      conflict // Of a read that only the manager has confirmed, with the writes that were in time as it began.
-	readsBeyond bool     // It may write, and has read beyond the partition key of its request.
+	inTime      conflict.Overlap // Of a read that only the manager has confirmed, with the writes that were in time as it began.
+	readsBeyond bool             // It may write, and has read beyond the partition key of its request.
 
-	usage      usage
+	usage      load.Usage
+	scan       *cursor       // Its last, if any.
 	reserved   int           // Bytes of memory.
 	sliceBegan time.Duration // When it last got a processor.
 	failure    error         // A broken rule, or a read that the command must not mistake for an absent row.
@@ -71,7 +75,7 @@ func (t *tx) beginRead() {
 	now := r.server.readClock()
 	j.ownership.ranAt = now.Uptime
 	if j.ownership.unclocked {
-		t.inTime = r.active.inTime(j.request.Key, now.Uptime)
+		t.inTime = r.active.InTime(j.request.Key, now.Uptime)
 	}
 	r.commits.beginRead(j, &t.effects, now)
 }
@@ -79,7 +83,7 @@ func (t *tx) beginRead() {
 // finish gives up the latches and the snapshot, and the tx itself.
 func (t *tx) finish() {
 	if len(t.latched) > 0 {
-		t.r.latches.release(t.latched)
+		t.r.latches.Release(t.latched)
 	}
 	if t.viewing {
 		t.snapshot.Release()
@@ -117,16 +121,16 @@ func (t *tx) Lock(names ...[]byte) {
 	slices.Sort(t.latched)
 	t.latched = slices.Compact(t.latched)
 	for i, name := range t.latched {
-		if t.r.latches.acquireSoon(name) {
+		if t.r.latches.AcquireSoon(name) {
 			continue
 		}
 		if t.detach() != nil {
 			t.latched = t.latched[:i]
 			break
 		}
-		t.r.latches.acquire(name, t.turn)
+		t.r.latches.Acquire(name, t.turn)
 	}
-	t.at = moment{} // A time taken before the locks could be below that of a write they waited for.
+	t.at = rangetime.Moment{} // A time taken before the locks could be below that of a write they waited for.
 	t.view()
 }
 
@@ -148,17 +152,17 @@ func (t *tx) view() *lsm.Snapshot {
 	return &t.snapshot
 }
 
-func (t *tx) Now() time.Time { return t.now().timestamp().time() }
+func (t *tx) Now() time.Time { return t.now().Timestamp().Time() }
 
 func (t *tx) DateAfter(date time.Time) {
-	t.r.clock.pass(ticksOf(date))
-	t.at = moment{}
+	t.r.clock.Pass(rangetime.TicksOf(date))
+	t.at = rangetime.Moment{}
 }
 
-func (t *tx) RunTime() time.Time { return t.now().run.time().Add(t.skews.at(t.job.request.Key)) }
+func (t *tx) RunTime() time.Time { return t.now().Run.Time().Add(t.skews.at(t.job.request.Key)) }
 
 func (t *tx) TimerStart() time.Time {
-	run := t.now().run
+	run := t.now().Run
 	if t.timer.latest == 0 {
 		var err error
 		t.timer, err = t.r.server.startTimer(t.uptime)
@@ -166,47 +170,47 @@ func (t *tx) TimerStart() time.Time {
 			_ = t.note(err)
 		}
 	}
-	return max(run, t.timer.latest).time().Add(t.skews.at(t.job.request.Key))
+	return max(run, t.timer.latest).Time().Add(t.skews.at(t.job.request.Key))
 }
 
 func (t *tx) Present() (time.Time, time.Duration) {
-	missed := t.r.server.clock.mayHaveMissed() // This comes first, or a heartbeat between the two could hide it.
+	missed := t.r.server.clock.MayHaveMissed() // This comes first, or a heartbeat between the two could hide it.
 	if missed > 0 {
 		t.r.server.pacer.Wake()
 	}
-	cluster := t.r.server.clock.read()
+	cluster := t.r.server.clock.Read()
 	return time.Unix(0, cluster.Calendar()).UTC(), cluster.Uncertainty + missed
 }
 
 func (t *tx) CloseTimestamp() time.Time {
 	at := t.now()
-	t.r.commits.atLogEnd(func(uint64) { t.r.clock.closed.raise(at.run) })
-	return at.timestamp().time()
+	t.r.commits.atLogEnd(func(uint64) { t.r.clock.CloseAt(at.Run) })
+	return at.Timestamp().Time()
 }
 
 // now gives each command that may write a time of its own.
-func (t *tx) now() moment {
-	if t.at.run != 0 {
+func (t *tx) now() rangetime.Moment {
+	if t.at.Run != 0 {
 		return t.at
 	}
-	t.uptime = t.r.server.clock.uptime()
+	t.uptime = t.r.server.clock.Uptime()
 	if t.job.command.Effect == partition.Reads {
-		t.at = t.r.clock.forRead(t.uptime)
+		t.at = t.r.clock.ForRead(t.uptime)
 	} else {
-		t.at = t.r.clock.forWrite(t.uptime)
+		t.at = t.r.clock.ForWrite(t.uptime)
 	}
 	return t.at
 }
 
 func (t *tx) DependOn(end time.Time) {
-	at := ticksOf(t.skews.inClusterTime(t.job.request.Key, end))
-	if at != 0 && !t.job.isInternal() && at <= t.now().run {
+	at := rangetime.TicksOf(t.skews.inClusterTime(t.job.request.Key, end))
+	if at != 0 && !t.job.isInternal() && at <= t.now().Run {
 		t.dependsOn = max(t.dependsOn, at)
 	}
 }
 
 // isOwnKey reports whether a key has the partition key of the request.
-func (t *tx) isOwnKey(key []byte) bool { return samePartition(key, t.job.request.Key) }
+func (t *tx) isOwnKey(key []byte) bool { return keys.SamePartition(key, t.job.request.Key) }
 
 func (t *tx) isWithinOwnKey(within keys.Interval) bool {
 	return t.isOwnKey(within.Start) && !within.EndsAfter(keys.AfterPartition(within.Start))
@@ -225,7 +229,7 @@ func (t *tx) Get(key []byte) (partition.Row, bool, error) {
 		t.breach("a key is outside the range")
 		return partition.Row{}, false, t.failure
 	}
-	t.usage.rowsRead++
+	t.usage.RowsRead++
 	t.noteRead(!t.isOwnKey(key))
 	if t.r.life.unconfirmed.Load().has(key) {
 		return partition.Row{}, false, t.note(errUnconfirmed)
@@ -260,9 +264,9 @@ func (t *tx) note(err error) error {
 func (t *tx) Scan(within keys.Interval) partition.Cursor {
 	within = within.Intersect(t.r.bounds)
 	t.noteRead(!t.isWithinOwnKey(within))
-	t.usage.scan = &cursor{tx: t, Iterator: t.view().Scan(within), end: within.End}
-	t.usage.scan.unconfirmed, t.usage.scan.meetsUnconfirmed = t.r.life.unconfirmed.Load().first(within)
-	return t.usage.scan
+	t.scan = &cursor{tx: t, Iterator: t.view().Scan(within), end: within.End}
+	t.scan.unconfirmed, t.scan.meetsUnconfirmed = t.r.life.unconfirmed.Load().first(within)
+	return t.scan
 }
 
 func (t *tx) Put(key []byte, row partition.Row) {
@@ -272,7 +276,7 @@ func (t *tx) Put(key []byte, row partition.Row) {
 	t.scratch = appendRowHead(t.scratch[:0], row)
 	t.record.batch.Put(key, t.scratch, row.Value)
 	t.r.server.values.count(t.scratch, row.Value)
-	t.record.nextExpiry = earliest(t.record.nextExpiry, ticksOf(t.skews.inClusterTime(key, row.ExpiresAt)))
+	t.record.nextExpiry = rangetime.Earliest(t.record.nextExpiry, rangetime.TicksOf(t.skews.inClusterTime(key, row.ExpiresAt)))
 	for _, span := range row.Spans {
 		t.blobUse.SpanBytes += stream.StoredBytes(span.Length)
 		if n := len(t.blobUse.Extents); n == 0 || t.blobUse.Extents[n-1] != span.Extent {
@@ -298,10 +302,10 @@ func (t *tx) Emit(boundary []byte, channel partition.Channel, value []byte) {
 
 func (t *tx) Assignment() partition.Assignment { return t.r.assignment }
 
-func (t *tx) HasEntries(within keys.Interval) bool { return t.r.outbox.overlaps(within) }
+func (t *tx) HasEntries(within keys.Interval) bool { return t.r.outbox.Overlaps(within) }
 
 func (t *tx) mayWrite(key []byte) bool {
-	t.usage.rowsWritten++
+	t.usage.RowsWritten++
 	t.record.touchesOutbox = t.record.touchesOutbox || partition.IsEntryKey(key)
 	t.spansKeys = t.spansKeys || !t.isOwnKey(key)
 	if t.job.command.Effect == partition.Reads || !t.r.bounds.Contains(key) {
@@ -328,7 +332,7 @@ func (t *tx) RaiseMinVersion(minimum partition.Guard) {
 		t.record.minVersion = minimum
 		ofSites := strings.HasPrefix(minimum.Scope, partition.StandingScope) || strings.HasPrefix(minimum.Scope, partition.SkewScope)
 		if ofSites && minimum.Version > t.r.versions.byScope().of(minimum.Scope) {
-			t.record.nextExpiry = t.now().run // The collector has passed over the rows that expired while this site took no writes, or gone by another skew.
+			t.record.nextExpiry = t.now().Run // The collector has passed over the rows that expired while this site took no writes, or gone by another skew.
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (s *Server) reviewValues() {
 	for i, r := range open {
 		trees[i] = r.tree.Stats()
 	}
-	gathers := s.values.review(s.clock.uptime(), s.counters.loggedBytes.Load(), trees, s.budget.memtableBytes-s.memtableBytes.Load())
+	gathers := s.values.review(s.clock.Uptime(), s.counters.loggedBytes.Load(), trees, s.budget.memtableBytes-s.memtableBytes.Load())
 	s.valuesNearLimit.Store(s.values.nearLimit)
 	s.cache.Lend(s.values.heldBytes / 2)
 	for i, r := range open {

@@ -1,4 +1,5 @@
-package server
+// Package load measures what requests cost a range, and samples the keys that cause it. The balancer splits and moves ranges by that.
+package load
 
 import (
 	"bytes"
@@ -13,7 +14,7 @@ import (
 // What requests cost their owner, roughly. Only the proportions matter: unlike
 // a measurement, this does not change when the server is overloaded.
 const (
-	requestCost  = 20 * time.Microsecond
+	RequestCost  = 20 * time.Microsecond
 	commitCost   = 10 * time.Microsecond
 	rowReadCost  = time.Microsecond
 	rowWriteCost = 3 * time.Microsecond
@@ -40,34 +41,34 @@ const (
 	minSurgeRequests = 100
 
 	// A range that has had more than this, in a second or since its last report, ends its server's rest from heartbeats.
-	calmRequests, calmBytes = 25, 128 << 10
+	CalmRequests, CalmBytes = 25, 128 << 10
 
 	// maxSamplesPerRequest keeps one huge request from displacing all the others.
 	maxSamplesPerRequest = maxSamples / 16
 )
 
-// usage is what one request did.
-type usage struct {
-	rowsRead, rowsWritten, bytes int
-	scan                         *cursor // Its last, if any.
+// Usage is what one request did.
+type Usage struct {
+	RowsRead, RowsWritten, Bytes int
+	Scan                         interface{ Reached() []byte } // Its last, unless it has read many rows.
 }
 
-// scanned is what a short scan that began at boundary covered, if that is more than one partition key.
-func (u usage) scanned(boundary []byte) *keys.Interval {
-	if u.scan == nil || u.rowsRead > longScanRows {
+// Scanned is what a short scan that began at boundary covered, if that is more than one partition key.
+func (u Usage) Scanned(boundary []byte) *keys.Interval {
+	if u.Scan == nil {
 		return nil
 	}
-	covered := keys.Interval{Start: boundary, End: keys.Shorten(u.scan.reached(), maxSampleBytes)}
+	covered := keys.Interval{Start: boundary, End: keys.Shorten(u.Scan.Reached(), maxSampleBytes)}
 	if !covered.EndsAfter(keys.AfterPartition(boundary)) {
 		return nil
 	}
 	return &keys.Interval{Start: bytes.Clone(boundary), End: covered.End}
 }
 
-func (u usage) cost() time.Duration {
-	cost := requestCost + time.Duration(u.rowsRead)*rowReadCost + time.Duration(u.bytes)*byteCost
-	if u.rowsWritten > 0 {
-		cost += commitCost + time.Duration(u.rowsWritten)*rowWriteCost
+func (u Usage) cost() time.Duration {
+	cost := RequestCost + time.Duration(u.RowsRead)*rowReadCost + time.Duration(u.Bytes)*byteCost
+	if u.RowsWritten > 0 {
+		cost += commitCost + time.Duration(u.RowsWritten)*rowWriteCost
 	}
 	return cost
 }
@@ -98,9 +99,9 @@ type loadSample struct {
 	requests float64 // How many requests like its own the sample stands for.
 }
 
-// loadMeter measures a range's load, and samples the keys that cause it.
-type loadMeter struct {
-	onLoad func() // If set, it is called for each request beyond a calm load. It must not block.
+// Meter measures a range's load, and samples the keys that cause it.
+type Meter struct {
+	OnLoad func() // If set, it is called for each request beyond a calm load. It must not block.
 
 	mu      sync.Mutex
 	totals  loadTotals
@@ -114,21 +115,21 @@ type loadMeter struct {
 	startedAt     time.Duration
 }
 
-func (m *loadMeter) start(now time.Duration) {
-	m.history, m.costPerSample, m.startedAt = []loadTotals{{at: now}}, requestCost, now
+func (m *Meter) Start(now time.Duration) {
+	m.history, m.costPerSample, m.startedAt = []loadTotals{{at: now}}, RequestCost, now
 }
 
-func (m *loadMeter) charge(key []byte, u usage, now time.Duration) {
+func (m *Meter) Charge(key []byte, u Usage, now time.Duration) {
 	cost := u.cost()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.totals.requests++
-	m.totals.bytes += int64(u.bytes)
+	m.totals.bytes += int64(u.Bytes)
 	m.totals.cost += cost
-	if m.onLoad != nil {
+	if m.OnLoad != nil {
 		reported := m.history[len(m.history)-1]
-		if m.totals.requests-reported.requests > calmRequests || m.totals.bytes-reported.bytes > calmBytes {
-			m.onLoad()
+		if m.totals.requests-reported.requests > CalmRequests || m.totals.bytes-reported.bytes > CalmBytes {
+			m.OnLoad()
 		}
 	}
 	m.unsampled = min(m.unsampled+cost, m.costPerSample*maxSamplesPerRequest)
@@ -137,19 +138,19 @@ func (m *loadMeter) charge(key []byte, u usage, now time.Duration) {
 	}
 }
 
-func (m *loadMeter) sample(boundary []byte, u usage, now time.Duration) {
+func (m *Meter) sample(boundary []byte, u Usage, now time.Duration) {
 	requests := max(float64(m.costPerSample)/float64(u.cost()), 1.0/maxSamplesPerRequest)
 	if len(m.samples) < maxSamples {
-		m.samples = append(m.samples, loadSample{now, bytes.Clone(boundary), u.scanned(boundary), requests})
+		m.samples = append(m.samples, loadSample{now, bytes.Clone(boundary), u.Scanned(boundary), requests})
 		return
 	}
 	slot := &m.samples[m.oldest]
-	*slot = loadSample{now, append(slot.boundary[:0], boundary...), u.scanned(boundary), requests}
+	*slot = loadSample{now, append(slot.boundary[:0], boundary...), u.Scanned(boundary), requests}
 	m.oldest = (m.oldest + 1) % maxSamples
 }
 
-// fill puts the rates of the last loadWindow in a report, and suits the sampling to them.
-func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withSamples bool) {
+// Fill puts the rates of the last loadWindow in a report, and suits the sampling to them.
+func (m *Meter) Fill(report *partition.RangeReport, now time.Duration, withSamples bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for len(m.history) > 1 && now-m.history[1].at >= loadWindow {
@@ -166,21 +167,21 @@ func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withS
 	report.RequestsPerSecond = float64(m.totals.requests-then.requests) / seconds
 	report.BytesPerSecond = float64(m.totals.bytes-then.bytes) / seconds
 	report.Load = (m.totals.cost - then.cost).Seconds() / seconds
-	m.costPerSample = max(requestCost, time.Duration(report.Load*float64(time.Second))/samplesPerSecond)
+	m.costPerSample = max(RequestCost, time.Duration(report.Load*float64(time.Second))/samplesPerSecond)
 
 	if withSamples {
 		m.addSamples(report, now)
 	}
 }
 
-func (m *loadMeter) noteSurge(began time.Duration) {
+func (m *Meter) NoteSurge(began time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.surgedAt = began
 }
 
 // addSamples gives a report the latest samples that fit in it.
-func (m *loadMeter) addSamples(report *partition.RangeReport, now time.Duration) {
+func (m *Meter) addSamples(report *partition.RangeReport, now time.Duration) {
 	for i, bytesLeft := len(m.samples)-1, maxReportedSampleBytes; i >= 0 && bytesLeft > 0; i-- {
 		sample := m.samples[(m.oldest+i)%len(m.samples)]
 		if now-sample.at > maxSampleAge || sample.at < m.surgedAt && len(report.Samples) >= minReportedSamples {
@@ -193,4 +194,11 @@ func (m *loadMeter) addSamples(report *partition.RangeReport, now time.Duration)
 	}
 	slices.Reverse(report.Samples)
 	slices.Reverse(report.Scans)
+}
+
+// RequestCount is how many requests have been charged.
+func (m *Meter) RequestCount() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.totals.requests
 }

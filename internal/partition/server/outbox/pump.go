@@ -1,13 +1,15 @@
-package server
+package outbox
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"slices"
 	"time"
 
 	"strake/internal/base"
 	"strake/internal/partition"
+	"strake/internal/partition/collector"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/retry"
@@ -26,25 +28,35 @@ var deliveryBackoff = retry.Backoff{First: 100 * time.Millisecond, Limit: 5 * ti
 //  2. An entry is deleted only after it has been delivered, and is pending until that delete is durable.
 //  3. But for replicas, partition.Moves changes between an entry's commit and its delivery, and again with its delete. A backup can pause both.
 type pump struct {
-	*maintenanceConfig
-	outbox   *outbox
+	*Host
+	outbox   *Outbox
 	lane     *lane
 	consumer partition.Consumer
-
-	runInternal func(name string, key []byte, command func(partition.Tx) error) error
-	isPaused    func() bool
 }
 
-// startPump leaves alone the entries of a channel that the application does not consume.
-func (r *Range) startPump(l *lane) {
-	if consumer, found := r.outbox.consumers[l.channel]; found {
-		go pump{r.maintenance.maintenanceConfig, r.outbox, l, consumer, r.runInternal, r.holdsUpDeliveries}.run()
+// Host is what pumps need of their range.
+type Host struct {
+	Ctx       context.Context // It ends when the range starts to close.
+	Tree      *lsm.Tree
+	Collector *collector.Collector
+
+	ParseRow     func(stored []byte) (partition.Row, error)
+	AwaitDurable func() error // For all that has been logged so far.
+	RunInternal  func(name string, key []byte, command func(partition.Tx) error) error
+	Retry        func(what string, try func() error)
+	IsPaused     func() bool
+}
+
+// startPumpLocked leaves alone the entries of a channel that the application does not consume.
+func (o *Outbox) startPumpLocked(l *lane) {
+	if consumer, found := o.consumers[l.channel]; found && o.host != nil {
+		go pump{o.host, o, l, consumer}.run()
 	}
 }
 
 // run returns when the lane is empty, or the range starts to close.
 func (p pump) run() {
-	for failures := 0; p.ctx.Err() == nil; {
+	for failures := 0; p.Ctx.Err() == nil; {
 		pending := p.outbox.take(p.lane, p.consumer.BatchEntries)
 		if len(pending) == 0 {
 			return
@@ -52,25 +64,25 @@ func (p pump) run() {
 		left, err := p.deliver(pending)
 		more := p.outbox.putBack(p.lane, left, err)
 		if err != nil {
-			_ = wait.Sleep(p.ctx, deliveryBackoff.Pause(failures))
+			_ = wait.Sleep(p.Ctx, deliveryBackoff.Pause(failures))
 			failures++
 			continue
 		}
 		failures = 0
 		if !more {
-			wait.Within(p.ctx, p.lane.enough, p.consumer.Linger)
+			wait.Within(p.Ctx, p.lane.enough, p.consumer.Linger)
 		}
 	}
 }
 
 // deliver sends one batch, and returns the intervals that are left.
-func (p pump) deliver(pending []pendingInterval) (left []pendingInterval, err error) {
+func (p pump) deliver(pending []PendingInterval) (left []PendingInterval, err error) {
 	announced, err := p.announce()
 	if err != nil {
 		return pending, err
 	}
 	// An entry that was not durable yet would be missing from the snapshot, and be forgotten.
-	if err := awaitDurable(p.ctx, p.commits.whenDurable()); err != nil {
+	if err := p.AwaitDurable(); err != nil {
 		return pending, err
 	}
 	batch := entryBatch{pump: p, pending: pending, seen: map[string]bool{}}
@@ -85,9 +97,9 @@ func (p pump) deliver(pending []pendingInterval) (left []pendingInterval, err er
 			return pending, err
 		}
 	}
-	delivered, err := p.consumer.Deliver(p.ctx, batch.entries)
+	delivered, err := p.consumer.Deliver(p.Ctx, batch.entries)
 	if delivered > 0 && !p.remove(batch.entries[:delivered]) {
-		return pending, p.ctx.Err()
+		return pending, p.Ctx.Err()
 	}
 	return batch.leftAfter(delivered), err
 }
@@ -110,12 +122,12 @@ func (p pump) announce() (upTo base.Ticks, err error) {
 // move runs one step of a delivery. If a backup must know of that, it first waits for any pause to end.
 func (p pump) move(name string, step func(partition.Tx)) error {
 	const poll = 50 * time.Millisecond
-	for p.staysInCluster() && p.isPaused() {
-		if err := wait.Sleep(p.ctx, poll); err != nil {
+	for p.staysInCluster() && p.IsPaused() {
+		if err := wait.Sleep(p.Ctx, poll); err != nil {
 			return err
 		}
 	}
-	return p.runInternal(name, nil, func(tx partition.Tx) error {
+	return p.RunInternal(name, nil, func(tx partition.Tx) error {
 		step(tx)
 		if p.staysInCluster() {
 			partition.NoteMove(tx, []byte(partition.Deliveries))
@@ -133,9 +145,9 @@ func (p pump) remove(entries []partition.Entry) (removed bool) {
 		}
 	}
 	if len(withSpans) > 0 {
-		defer p.collector.Touch()
+		defer p.Collector.Touch()
 	}
-	p.retry("deleting delivered outbox entries", func() error {
+	p.Retry("deleting delivered outbox entries", func() error {
 		err := p.move("outbox.delete", func(tx partition.Tx) {
 			tx.Lock(withSpans...)
 			for _, e := range entries {
@@ -151,7 +163,7 @@ func (p pump) remove(entries []partition.Entry) (removed bool) {
 // entryBatch is the first entries in some pending intervals.
 type entryBatch struct {
 	pump
-	pending []pendingInterval
+	pending []PendingInterval
 
 	entries []partition.Entry
 	foundIn []int           // For each entry, the index of its interval.
@@ -163,7 +175,7 @@ type entryBatch struct {
 }
 
 func (b *entryBatch) read() error {
-	snapshot := b.tree.Durable(b.ctx)
+	snapshot := b.Tree.Durable(b.Ctx)
 	defer snapshot.Release()
 	for ; b.current < len(b.pending); b.current++ {
 		if err := b.readInterval(&snapshot, b.pending[b.current]); err != nil || b.stoppedAt != nil {
@@ -173,7 +185,7 @@ func (b *entryBatch) read() error {
 	return nil
 }
 
-func (b *entryBatch) readInterval(snapshot *lsm.Snapshot, p pendingInterval) error {
+func (b *entryBatch) readInterval(snapshot *lsm.Snapshot, p PendingInterval) error {
 	if p.isOneKey() { // A scan would look into every run of tables, whereas this mostly stops at the memtable.
 		stored, found, err := snapshot.Get(p.Within.Start)
 		if err != nil || !found {
@@ -200,14 +212,14 @@ func (b *entryBatch) add(key, stored []byte) error {
 	if !partition.IsEntryKey(key) || b.outbox.laneOf(key) != b.lane.laneID || b.seen[string(key)] {
 		return nil
 	}
-	row, err := parseRow(stored)
+	row, err := b.ParseRow(stored)
 	b.entries, b.foundIn = append(b.entries, partition.Entry{Key: bytes.Clone(key), Value: bytes.Clone(row.Value), Spans: row.Spans}), append(b.foundIn, b.current)
 	b.seen[string(key)], b.bytes = true, b.bytes+len(key)+len(stored)
 	return err
 }
 
 // leftAfter returns the intervals that are still pending once so many of the entries have been deleted.
-func (b *entryBatch) leftAfter(deleted int) []pendingInterval {
+func (b *entryBatch) leftAfter(deleted int) []PendingInterval {
 	index, from := b.current, b.stoppedAt
 	if deleted < len(b.entries) {
 		index, from = b.foundIn[deleted], b.entries[deleted].Key
@@ -215,5 +227,5 @@ func (b *entryBatch) leftAfter(deleted int) []pendingInterval {
 	if index == len(b.pending) {
 		return nil
 	}
-	return slices.Concat([]pendingInterval{b.pending[index].from(from, b.lane.channel)}, b.pending[index+1:])
+	return slices.Concat([]PendingInterval{b.pending[index].from(from, b.lane.channel)}, b.pending[index+1:])
 }

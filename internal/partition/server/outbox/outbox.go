@@ -1,4 +1,5 @@
-package server
+// Package outbox delivers the entries that a range's commands emit. An Outbox knows where they lie, and a pump for each lane hands them to their consumer.
+package outbox
 
 import (
 	"cmp"
@@ -12,39 +13,40 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/wait"
 )
 
 const (
-	// maxLaneBytes bounds a lane's memory, and maxSavedOutboxBytes the outbox's share of a checkpoint record.
+	// MaxLaneBytes bounds a lane's memory, and maxSavedOutboxBytes the outbox's share of a checkpoint record.
 	// Beyond either, neighbouring intervals are joined, and the pump has to scan the rows between them.
-	maxLaneBytes        = 1 << 20
-	maxSavedOutboxBytes = 32 << 10
+	MaxLaneBytes        = 1 << 20
+	MaxSavedOutboxBytes = 32 << 10
 
 	// A few of a server's lanes may take more. A busy one would otherwise overflow again during each scan that its last overflow has caused.
-	largeLanes, maxLargeLaneBytes = 4, 16 << 20
+	LargeLanes, maxLargeLaneBytes = 4, 16 << 20
 )
 
-// outbox remembers where a range's undelivered entries lie, so that no owner has to search all its rows for them.
+// Outbox remembers where a range's undelivered entries lie, so that no owner has to search all its rows for them.
 // It learns of them from the records that the range applies. A checkpoint holds its state as of the tables, and so passes it on
 // through failovers, splits and merges. It is a state machine, and is safe for concurrent use.
 //
 // Invariants:
 //  1. Every entry lies in a pending interval of its lane.
 //  2. Whoever scans a lane's intervals in turn meets the entries of each partition key in the order of their stamps.
-type outbox struct {
+type Outbox struct {
 	consumers map[partition.Channel]partition.Consumer
 	bounds    keys.Interval
 	large     *semaphore.Weighted // The server's largeLanes.
 
-	mu        sync.Mutex // It may be taken under the commit pipeline's lock.
-	lanes     map[laneID]*lane
-	newest    ticks           // Every entry that a command emits from now on has a later stamp.
-	replayed  map[string]bool // While the range opens, the keys of the entries that its log has added and not deleted.
-	startPump func(*lane)     // Nil until the range serves.
+	mu       sync.Mutex // It may be taken under the commit pipeline's lock.
+	lanes    map[laneID]*lane
+	newest   rangetime.Ticks // Every entry that a command emits from now on has a later stamp.
+	replayed map[string]bool // While the range opens, the keys of the entries that its log has added and not deleted.
+	host     *Host           // Nil until the range serves.
 
 	// The lanes as they were when the memtable was last frozen, and when the one that was last flushed was.
-	frozen, flushed []savedLane
+	frozen, flushed []SavedLane
 }
 
 type laneID struct {
@@ -57,7 +59,7 @@ type lane struct {
 	laneID
 	enough wait.Signal // There are entries enough to cut the pump's linger short.
 
-	taken, waiting []pendingInterval // The pump is at work on the first.
+	taken, waiting []PendingInterval // The pump is at work on the first.
 	waitingBytes   int
 	isLarge        bool
 	unsorted       bool // The waiting intervals must be sorted before any is taken.
@@ -69,31 +71,29 @@ type lane struct {
 	addedSince int64
 }
 
-// savedLane is a lane in a checkpoint record.
-type savedLane struct {
+// SavedLane is a lane in a checkpoint record.
+type SavedLane struct {
 	Channel partition.Channel `cbor:"Channel"`
 	Name    []byte            `cbor:"Name"`
 	Entries int64             `cbor:"Entries"`
-	Pending []pendingInterval `cbor:"Pending"`
+	Pending []PendingInterval `cbor:"Pending"`
 }
 
-func newOutbox(consumers map[partition.Channel]partition.Consumer, bounds keys.Interval, large *semaphore.Weighted) *outbox {
-	return &outbox{consumers: consumers, bounds: bounds, large: large, lanes: map[laneID]*lane{}}
+func New(consumers map[partition.Channel]partition.Consumer, bounds keys.Interval, large *semaphore.Weighted) *Outbox {
+	return &Outbox{consumers: consumers, bounds: bounds, large: large, lanes: map[laneID]*lane{}}
 }
 
-func (o *outbox) laneLocked(id laneID) *lane {
+func (o *Outbox) laneLocked(id laneID) *lane {
 	l := o.lanes[id]
 	if l == nil {
 		l = &lane{laneID: id, enough: wait.NewSignal()}
 		o.lanes[id] = l
-		if o.startPump != nil {
-			o.startPump(l)
-		}
+		o.startPumpLocked(l)
 	}
 	return l
 }
 
-func (o *outbox) laneOf(key []byte) laneID {
+func (o *Outbox) laneOf(key []byte) laneID {
 	channel := partition.Entry{Key: key}.Channel()
 	if o.consumers[channel].PerKey {
 		return laneID{channel, string(keys.Boundary(key))}
@@ -101,16 +101,16 @@ func (o *outbox) laneOf(key []byte) laneID {
 	return laneID{channel, string(keys.Tenant(keys.Boundary(key)))}
 }
 
-// restore starts from the lanes of the checkpoints that the range inherited, which may reach beyond its bounds.
-func (o *outbox) restore(saved []savedLane) {
+// Restore starts from the lanes of the checkpoints that the range inherited, which may reach beyond its bounds.
+func (o *Outbox) Restore(saved []SavedLane) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.lanes, o.replayed = map[laneID]*lane{}, map[string]bool{}
 	for _, s := range saved {
-		var own []pendingInterval
+		var own []PendingInterval
 		for _, p := range s.Pending {
 			if p.Within.Overlaps(o.bounds) {
-				own = append(own, pendingInterval{p.Within.Intersect(o.bounds), p.Oldest})
+				own = append(own, PendingInterval{p.Within.Intersect(o.bounds), p.Oldest})
 			}
 		}
 		if len(own) > 0 {
@@ -123,8 +123,8 @@ func (o *outbox) restore(saved []savedLane) {
 	o.flushed = o.frozen
 }
 
-// apply notes the entries that a record adds and deletes.
-func (o *outbox) apply(batch lsm.Batch) {
+// Apply notes the entries that a record adds and deletes.
+func (o *Outbox) Apply(batch lsm.Batch) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for w := range batch.Writes() {
@@ -147,7 +147,7 @@ func (o *outbox) apply(batch lsm.Batch) {
 	}
 }
 
-func (o *outbox) addLocked(l *lane, key []byte) {
+func (o *Outbox) addLocked(l *lane, key []byte) {
 	added, last := pendingAt(key), len(l.waiting)-1
 	// Only a restore from a backup adds an entry that is older than others.
 	l.unsorted, o.newest = l.unsorted || added.Oldest <= o.newest, max(o.newest, added.Oldest)
@@ -156,15 +156,15 @@ func (o *outbox) addLocked(l *lane, key []byte) {
 	} else {
 		l.waiting, l.waitingBytes = append(l.waiting, added), l.waitingBytes+added.size()
 	}
-	if l.waitingBytes > maxLaneBytes && !l.isLarge && o.startPump != nil {
+	if l.waitingBytes > MaxLaneBytes && !l.isLarge && o.host != nil {
 		l.isLarge = o.large.TryAcquire(1)
 	}
 	if l.waitingBytes > l.maxBytes() { // The older ones stay first, so that no key starves.
 		kept := len(l.waiting) / 2
 		if l.isLarge { // Writes wait for the sort.
-			kept = len(l.waiting) - len(l.waiting)/(2*maxLargeLaneBytes/maxLaneBytes)
+			kept = len(l.waiting) - len(l.waiting)/(2*maxLargeLaneBytes/MaxLaneBytes)
 		}
-		l.setWaiting(append(l.waiting[:kept], cover(l.waiting[kept:], maxLaneBytes/64)...))
+		l.setWaiting(append(l.waiting[:kept], cover(l.waiting[kept:], MaxLaneBytes/64)...))
 	}
 	if l.entries == int64(o.consumers[l.channel].EnoughEntries) {
 		l.enough.Notify()
@@ -175,18 +175,18 @@ func (l *lane) maxBytes() int {
 	if l.isLarge {
 		return maxLargeLaneBytes
 	}
-	return maxLaneBytes
+	return MaxLaneBytes
 }
 
-func (o *outbox) shrinkLocked(l *lane) {
+func (o *Outbox) shrinkLocked(l *lane) {
 	if l.isLarge {
 		l.isLarge = false
 		o.large.Release(1)
 	}
 }
 
-// close follows the range's last record.
-func (o *outbox) close() {
+// Close follows the range's last record.
+func (o *Outbox) Close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, l := range o.lanes {
@@ -194,12 +194,12 @@ func (o *outbox) close() {
 	}
 }
 
-func (l *lane) setWaiting(pending []pendingInterval) {
-	l.waiting, l.waitingBytes = pending, sizeOfAll(pending)
+func (l *lane) setWaiting(pending []PendingInterval) {
+	l.waiting, l.waitingBytes = pending, SizeOfAll(pending)
 }
 
-// endReplay takes the range's latest timestamp.
-func (o *outbox) endReplay(latest ticks) {
+// EndReplay takes the range's latest timestamp.
+func (o *Outbox) EndReplay(latest rangetime.Ticks) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, l := range o.lanes {
@@ -212,21 +212,21 @@ func (o *outbox) endReplay(latest ticks) {
 	o.newest, o.replayed = max(o.newest, latest), nil
 }
 
-// serve calls startPump for each lane, now and as they appear. That must not block.
-func (o *outbox) serve(startPump func(*lane)) {
+// Serve starts a pump for each lane, now and as they appear.
+func (o *Outbox) Serve(host *Host) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.startPump = startPump
+	o.host = host
 	for _, l := range o.lanes {
-		startPump(l)
+		o.startPumpLocked(l)
 	}
 }
 
 // take returns up to limit of a lane's first intervals, which stay pending until putBack. If there are none, the lane has ended.
-func (o *outbox) take(l *lane, limit int) []pendingInterval {
+func (o *Outbox) take(l *lane, limit int) []PendingInterval {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if l.waitingBytes < maxLaneBytes/2 {
+	if l.waitingBytes < MaxLaneBytes/2 {
 		o.shrinkLocked(l)
 	}
 	if len(l.waiting) == 0 {
@@ -239,14 +239,14 @@ func (o *outbox) take(l *lane, limit int) []pendingInterval {
 	}
 	n := min(limit, len(l.waiting))
 	l.taken, l.waiting = l.waiting[:n:n], l.waiting[n:]
-	l.waitingBytes -= sizeOfAll(l.taken)
+	l.waitingBytes -= SizeOfAll(l.taken)
 	l.tookAll, l.addedSince = len(l.waiting) == 0, 0
 	l.enough.Clear()
 	return l.taken
 }
 
 // putBack replaces the intervals that were taken with the part of them that may still hold entries.
-func (o *outbox) putBack(l *lane, left []pendingInterval, failure error) (more bool) {
+func (o *Outbox) putBack(l *lane, left []PendingInterval, failure error) (more bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(left) > 0 {
@@ -256,17 +256,17 @@ func (o *outbox) putBack(l *lane, left []pendingInterval, failure error) (more b
 	}
 	l.taken, l.failure = nil, ""
 	if failure != nil {
-		l.failure = describeFailure(failure)
+		l.failure = partition.DescribeFailure(failure)
 	}
 	consumer := o.consumers[l.channel]
 	return len(left) > 0 || len(l.waiting) > 0 && l.entries >= int64(cmp.Or(consumer.EnoughEntries, consumer.BatchEntries))
 }
 
-// overlaps reports whether an entry may lie within an interval.
-func (o *outbox) overlaps(within keys.Interval) bool {
+// Overlaps reports whether an entry may lie within an interval.
+func (o *Outbox) Overlaps(within keys.Interval) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	overlaps := func(p pendingInterval) bool { return p.Within.Overlaps(within) }
+	overlaps := func(p PendingInterval) bool { return p.Within.Overlaps(within) }
 	for _, l := range o.lanes {
 		if slices.ContainsFunc(l.taken, overlaps) || slices.ContainsFunc(l.waiting, overlaps) {
 			return true
@@ -275,41 +275,41 @@ func (o *outbox) overlaps(within keys.Interval) bool {
 	return false
 }
 
-func (o *outbox) freeze() {
+func (o *Outbox) Freeze() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.frozen = o.saveLocked()
 }
 
-func (o *outbox) markFlushed() {
+func (o *Outbox) MarkFlushed() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.flushed = o.frozen
 }
 
-// inTables describes the entries that have been flushed.
-func (o *outbox) inTables() []savedLane {
+// InTables describes the entries that have been flushed.
+func (o *Outbox) InTables() []SavedLane {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.flushed
 }
 
-func (o *outbox) saveLocked() (saved []savedLane) {
+func (o *Outbox) saveLocked() (saved []SavedLane) {
 	for _, l := range o.lanes {
 		if pending := slices.Concat(l.taken, l.waiting); len(pending) > 0 {
-			saved = append(saved, savedLane{l.channel, []byte(l.name), l.entries, cover(pending, maxSavedOutboxBytes/len(o.lanes))})
+			saved = append(saved, SavedLane{l.channel, []byte(l.name), l.entries, cover(pending, MaxSavedOutboxBytes/len(o.lanes))})
 		}
 	}
 	return saved
 }
 
-// appendBacklogs describes each lane that has entries. Now gives the calendar time.
-func (o *outbox) appendBacklogs(dst []partition.Backlog, now func() ticks) []partition.Backlog {
+// AppendBacklogs describes each lane that has entries. Now gives the calendar time.
+func (o *Outbox) AppendBacklogs(dst []partition.Backlog, now func() rangetime.Ticks) []partition.Backlog {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, l := range o.lanes {
 		if oldest := l.oldest(); oldest != 0 {
-			age := time.Duration(max(now(), oldest)-oldest) * tick
+			age := time.Duration(max(now(), oldest)-oldest) * rangetime.Tick
 			dst = append(dst, partition.Backlog{Channel: l.channel, Lane: l.name, Entries: max(0, l.entries), Age: age, Failure: l.failure})
 		}
 	}
@@ -317,34 +317,41 @@ func (o *outbox) appendBacklogs(dst []partition.Backlog, now func() ticks) []par
 }
 
 // oldest returns a stamp that no entry of the lane is below, or zero if there are none.
-func (l *lane) oldest() (stamp ticks) {
+func (l *lane) oldest() (stamp rangetime.Ticks) {
 	const unknown = 2 // A checkpoint of format 7 may have zero for an interval. This leaves room for a watermark below it.
-	for _, pending := range [][]pendingInterval{l.taken, l.waiting} {
+	for _, pending := range [][]PendingInterval{l.taken, l.waiting} {
 		for _, p := range pending {
-			stamp = earliest(stamp, max(p.Oldest, unknown))
+			stamp = rangetime.Earliest(stamp, max(p.Oldest, unknown))
 		}
 	}
 	return stamp
 }
 
-// oldest is lane.oldest for all of a tenant's lanes on some channels.
-func (o *outbox) oldest(tenant string, channels []partition.Channel) (stamp ticks) {
+// Oldest is lane.oldest for all of a tenant's lanes on some channels.
+func (o *Outbox) Oldest(tenant string, channels []partition.Channel) (stamp rangetime.Ticks) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, l := range o.lanes {
 		if string(keys.Tenant([]byte(l.name))) == tenant && slices.Contains(channels, l.channel) {
-			stamp = earliest(stamp, l.oldest())
+			stamp = rangetime.Earliest(stamp, l.oldest())
 		}
 	}
 	return stamp
 }
 
-// oldestBeside is lane.oldest for the lane of an entry's key.
-func (o *outbox) oldestBeside(key []byte) ticks {
+// OldestBeside is lane.oldest for the lane of an entry's key.
+func (o *Outbox) OldestBeside(key []byte) rangetime.Ticks {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if l := o.lanes[o.laneOf(key)]; l != nil {
 		return l.oldest()
 	}
 	return 0
+}
+
+// LaneBytes is the memory that the waiting intervals of a lane take.
+func (o *Outbox) LaneBytes(channel partition.Channel, name string) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.lanes[laneID{channel, name}].waitingBytes
 }

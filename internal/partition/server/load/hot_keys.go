@@ -1,8 +1,7 @@
-package server
+package load
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -15,12 +14,8 @@ const (
 	minHotKeySamples = 3
 )
 
-func (r *Range) hotKeys(context.Context) ([]partition.HotKey, error) {
-	return r.load.hotKeys(r.server.clock.uptime()), nil
-}
-
-// hotKeys estimates rates of requests. Keys are sampled by cost, so each sample counts for as many requests as it stands for.
-func (m *loadMeter) hotKeys(now time.Duration) (hot []partition.HotKey) {
+// HotKeys estimates rates of requests. Keys are sampled by cost, so each sample counts for as many requests as it stands for.
+func (m *Meter) HotKeys(now time.Duration) (hot []partition.HotKey) {
 	type tally struct {
 		samples  int
 		requests float64

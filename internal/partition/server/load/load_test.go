@@ -1,4 +1,4 @@
-package server
+package load
 
 import (
 	"bytes"
@@ -11,18 +11,18 @@ import (
 
 // Ranges are split at samples, so whoever may list a container could otherwise fill the range map.
 func TestLongKeysGiveShortSamples(t *testing.T) {
-	var meter loadMeter
-	meter.start(0)
+	var meter Meter
+	meter.Start(0)
 	var last []byte
 	for i := range maxSamples {
 		last = fmt.Appendf(nil, "%04d", i)
-		meter.charge(append(last, bytes.Repeat([]byte("z"), 30_000)...), usage{}, 0)
+		meter.Charge(append(last, bytes.Repeat([]byte("z"), 30_000)...), Usage{}, 0)
 	}
-	if covered := (usage{scan: &cursor{end: bytes.Repeat([]byte("z"), 30_000)}}).scanned(last); len(covered.End) > maxSampleBytes {
+	if covered := (Usage{Scan: scanTo(bytes.Repeat([]byte("z"), 30_000))}).Scanned(last); len(covered.End) > maxSampleBytes {
 		t.Errorf("a scan is said to end at a key of %d bytes", len(covered.End))
 	}
 	var report partition.RangeReport
-	meter.fill(&report, time.Second, true)
+	meter.Fill(&report, time.Second, true)
 	total := 0
 	for _, sample := range report.Samples {
 		if total += len(sample); len(sample) > maxSampleBytes {
@@ -33,3 +33,7 @@ func TestLongKeysGiveShortSamples(t *testing.T) {
 		t.Errorf("the samples have %d bytes, or do not end with the latest", total)
 	}
 }
+
+type scanTo []byte
+
+func (s scanTo) Reached() []byte { return s }

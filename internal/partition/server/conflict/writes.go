@@ -1,4 +1,5 @@
-package server
+// Package conflict keeps track of the requests to one range that bear on each other: the writes that are under way, and the latches that commands hold.
+package conflict
 
 import (
 	"time"
@@ -10,7 +11,7 @@ import (
 	"strake/internal/wait"
 )
 
-// activeWrites keeps an overdue write from taking effect behind a later request.
+// Writes keeps an overdue write from taking effect behind a later request.
 //
 // A write's deadline is a time on the owner's deadline clock. That stands still while the machine is paused, and catches up
 // when a machine that ran is heard. So each request's own messages bring the time:
@@ -22,7 +23,7 @@ import (
 //   - A write that goes beyond its partition key bears on every read.
 //
 // It is a state machine, and is safe for concurrent use.
-type activeWrites struct {
+type Writes struct {
 	mu       wait.SpinMutex
 	byKey    map[uint64]int // How many are active, by hash of their partition key.
 	spanning int            // How many of them count against every key.
@@ -31,19 +32,24 @@ type activeWrites struct {
 	latestDeadline time.Duration
 }
 
-// activeWrite is one client's write, from its arrival until it is answered. The zero value is not active.
-type activeWrite struct {
+// Write is one client's write, from its arrival until it is answered. The zero value is not active.
+type Write struct {
 	key      uint64
-	active   bool
-	spanning bool
-	heard    bool // It has waited for the replicas.
+	Active   bool
+	Spanning bool
+	Heard    bool // It has waited for the replicas.
 }
+
+// Overlap says whether some writes bear on a read: if it keeps to its partition key, and if it goes beyond.
+type Overlap struct{ WithinKey, AcrossKeys bool }
+
+func (c Overlap) BearsOn(spansKeys bool) bool { return c.WithinKey || c.AcrossKeys && spansKeys }
 
 func partitionHash(key []byte) uint64 { return xxhash.Sum64(keys.Boundary(key)) }
 
-// enter counts a write that has arrived.
-func (a *activeWrites) enter(key []byte) activeWrite {
-	w := activeWrite{key: partitionHash(key), active: true}
+// Enter counts a write that has arrived.
+func (a *Writes) Enter(key []byte) Write {
+	w := Write{key: partitionHash(key), Active: true}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.byKey == nil {
@@ -53,9 +59,9 @@ func (a *activeWrites) enter(key []byte) activeWrite {
 	return w
 }
 
-// start comes before a write's command runs, and again after span. If it reports true, the write must first wait for the replicas, and then set heard.
-func (a *activeWrites) start(w *activeWrite, deadline time.Duration) (mustWait bool) {
-	if w.heard {
+// Start comes before a write's command runs, and again after span. If it reports true, the write must first wait for the replicas, and then set heard.
+func (a *Writes) Start(w *Write, deadline time.Duration) (mustWait bool) {
+	if w.Heard {
 		return false
 	}
 	a.mu.Lock()
@@ -64,21 +70,21 @@ func (a *activeWrites) start(w *activeWrite, deadline time.Duration) (mustWait b
 	return true
 }
 
-// span counts a write against every key. An earlier wait does not do for it, since the
+// Span counts a write against every key. An earlier wait does not do for it, since the
 // manager may have confirmed a read of another key after the replicas answered.
-func (a *activeWrites) span(w *activeWrite) {
+func (a *Writes) Span(w *Write) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !w.active || w.spanning {
+	if !w.Active || w.Spanning {
 		invariant.Broken("a write spans keys, and was %+v", *w)
 	}
 	a.spanning++
-	w.spanning, w.heard = true, false
+	w.Spanning, w.Heard = true, false
 }
 
-// leave stops counting a write, if it was counted. The write is durable, or will never be logged, or its range has closed.
-func (a *activeWrites) leave(w *activeWrite) {
-	if !w.active {
+// Leave stops counting a write, if it was counted. The write is durable, or will never be logged, or its range has closed.
+func (a *Writes) Leave(w *Write) {
+	if !w.Active {
 		return
 	}
 	a.mu.Lock()
@@ -91,19 +97,19 @@ func (a *activeWrites) leave(w *activeWrite) {
 	default:
 		a.byKey[w.key] = count - 1
 	}
-	if w.spanning {
+	if w.Spanning {
 		a.spanning--
 	}
-	*w = activeWrite{}
+	*w = Write{}
 }
 
-// inTime returns the conflict between a read of key and the active writes that may not be overdue yet by the owner's clock.
-func (a *activeWrites) inTime(key []byte, now time.Duration) conflict {
+// InTime returns the conflict between a read of key and the active writes that may not be overdue yet by the owner's clock.
+func (a *Writes) InTime(key []byte, now time.Duration) Overlap {
 	hash := partitionHash(key)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if now >= a.latestDeadline {
-		return conflict{}
+		return Overlap{}
 	}
-	return conflict{withinKey: a.byKey[hash] > 0 || a.spanning > 0, acrossKeys: len(a.byKey) > 0}
+	return Overlap{WithinKey: a.byKey[hash] > 0 || a.spanning > 0, AcrossKeys: len(a.byKey) > 0}
 }

@@ -1,4 +1,4 @@
-package server
+package outbox
 
 import (
 	"bytes"
@@ -7,45 +7,46 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/rangetime"
 )
 
-// pendingInterval is keys among which undelivered outbox entries may lie. Its end is never empty.
-type pendingInterval struct {
-	Within keys.Interval `cbor:"Within"`
-	Oldest ticks         `cbor:"Oldest"` // None of them has an earlier stamp.
+// PendingInterval is keys among which undelivered outbox entries may lie. Its end is never empty.
+type PendingInterval struct {
+	Within keys.Interval   `cbor:"Within"`
+	Oldest rangetime.Ticks `cbor:"Oldest"` // None of them has an earlier stamp.
 }
 
 // pendingAt returns the interval that holds only the given entry.
-func pendingAt(key []byte) pendingInterval {
+func pendingAt(key []byte) PendingInterval {
 	end := slices.Concat(key, []byte{0})
-	return pendingInterval{keys.Interval{Start: end[:len(key):len(key)], End: end}, ticks(partition.Entry{Key: key}.Stamp())}
+	return PendingInterval{keys.Interval{Start: end[:len(key):len(key)], End: end}, rangetime.Ticks(partition.Entry{Key: key}.Stamp())}
 }
 
-func (p pendingInterval) isOneKey() bool {
+func (p PendingInterval) isOneKey() bool {
 	rest, found := bytes.CutPrefix(p.Within.End, p.Within.Start)
 	return found && string(rest) == "\x00"
 }
 
-func (p pendingInterval) isWithinPartitionOf(key []byte) bool {
-	return samePartition(p.Within.Start, key) && samePartition(p.Within.End, key)
+func (p PendingInterval) isWithinPartitionOf(key []byte) bool {
+	return keys.SamePartition(p.Within.Start, key) && keys.SamePartition(p.Within.End, key)
 }
 
 // from returns what is left of a channel's interval from a key within it on. Only an entry of that channel tells the stamps of those after it.
-func (p pendingInterval) from(key []byte, channel partition.Channel) pendingInterval {
+func (p PendingInterval) from(key []byte, channel partition.Channel) PendingInterval {
 	p.Within.Start = key
 	if first := (partition.Entry{Key: key}); partition.IsEntryKey(key) && first.Channel() == channel && p.isWithinPartitionOf(key) {
-		p.Oldest = ticks(first.Stamp())
+		p.Oldest = rangetime.Ticks(first.Stamp())
 	}
 	return p
 }
 
 // size is about what the interval takes, in memory or in a record.
-func (p pendingInterval) size() int {
+func (p PendingInterval) size() int {
 	const overheadBytes = 48
 	return 2*len(p.Within.Start) + overheadBytes
 }
 
-func sizeOfAll(pending []pendingInterval) (total int) {
+func SizeOfAll(pending []PendingInterval) (total int) {
 	for _, p := range pending {
 		total += p.size()
 	}
@@ -54,9 +55,9 @@ func sizeOfAll(pending []pendingInterval) (total int) {
 
 // cover returns sorted, disjoint intervals that hold all the keys of the given ones. To come within
 // maxBytes it joins those that are nearest, down to a single one.
-func cover(pending []pendingInterval, maxBytes int) []pendingInterval {
-	sorted := slices.SortedFunc(slices.Values(pending), func(a, b pendingInterval) int { return bytes.Compare(a.Within.Start, b.Within.Start) })
-	disjoint := joinWhere(sorted, func(i int, previous pendingInterval) bool { return previous.Within.EndsAfter(sorted[i].Within.Start) })
+func cover(pending []PendingInterval, maxBytes int) []PendingInterval {
+	sorted := slices.SortedFunc(slices.Values(pending), func(a, b PendingInterval) int { return bytes.Compare(a.Within.Start, b.Within.Start) })
+	disjoint := joinWhere(sorted, func(i int, previous PendingInterval) bool { return previous.Within.EndsAfter(sorted[i].Within.Start) })
 	longest := 1
 	for _, p := range disjoint {
 		longest = max(longest, p.size(), len(p.Within.End))
@@ -76,11 +77,11 @@ func cover(pending []pendingInterval, maxBytes int) []pendingInterval {
 	for _, g := range gaps[:len(disjoint)-limit] {
 		closed[g.before] = true
 	}
-	return joinWhere(disjoint, func(i int, _ pendingInterval) bool { return closed[i] })
+	return joinWhere(disjoint, func(i int, _ PendingInterval) bool { return closed[i] })
 }
 
 // joinWhere makes each of the sorted intervals part of the previous one, if joins says so.
-func joinWhere(sorted []pendingInterval, joins func(i int, previous pendingInterval) bool) (joined []pendingInterval) {
+func joinWhere(sorted []PendingInterval, joins func(i int, previous PendingInterval) bool) (joined []PendingInterval) {
 	for i, p := range sorted {
 		if i == 0 || !joins(i, joined[len(joined)-1]) {
 			joined = append(joined, p)

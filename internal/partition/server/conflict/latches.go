@@ -1,4 +1,4 @@
-package server
+package conflict
 
 import (
 	"sync/atomic"
@@ -6,18 +6,18 @@ import (
 	"strake/internal/wait"
 )
 
-// latches are exclusive locks on names, which exist only while they are held.
+// Latches are exclusive locks on names, which exist only while they are held.
 // Whoever takes several takes them in order, so there is no deadlock.
-type latches struct {
+type Latches struct {
 	mu   wait.SpinMutex
 	held map[uint64][]chan struct{} // By hash of the name; the values are the queues.
 
 	releases atomic.Uint32
 }
 
-// acquireSoon takes a latch that is free, or becomes so within the time that a command on another loop
+// AcquireSoon takes a latch that is free, or becomes so within the time that a command on another loop
 // takes. That costs less than detaching from a loop, and than the queue that would form behind a sleeper.
-func (l *latches) acquireSoon(name uint64) bool {
+func (l *Latches) AcquireSoon(name uint64) bool {
 	const mostSpins = 50_000 // Some tens of microseconds.
 	for spins := 0; spins < mostSpins; spins++ {
 		l.mu.Lock()
@@ -37,15 +37,15 @@ func (l *latches) acquireSoon(name uint64) bool {
 	return false
 }
 
-func (l *latches) holdLocked(name uint64, queue []chan struct{}) {
+func (l *Latches) holdLocked(name uint64, queue []chan struct{}) {
 	if l.held == nil {
 		l.held = map[uint64][]chan struct{}{}
 	}
 	l.held[name] = queue
 }
 
-// acquire waits on turn, which must have room for one, if the latch is taken.
-func (l *latches) acquire(name uint64, turn chan struct{}) {
+// Acquire waits on turn, which must have room for one, if the latch is taken.
+func (l *Latches) Acquire(name uint64, turn chan struct{}) {
 	l.mu.Lock()
 	queue, taken := l.held[name]
 	if taken {
@@ -58,7 +58,7 @@ func (l *latches) acquire(name uint64, turn chan struct{}) {
 	}
 }
 
-func (l *latches) release(names []uint64) {
+func (l *Latches) Release(names []uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.releases.Add(1)

@@ -1,0 +1,14 @@
+package outbox
+
+import (
+	"testing"
+
+	"strake/internal/wire/wiretest"
+)
+
+func TestEncodedBytes(t *testing.T) {
+	wiretest.Pin(t, map[string]any{
+		"savedLane":       SavedLane{},
+		"pendingInterval": PendingInterval{},
+	})
+}
