@@ -72,9 +72,23 @@ A wrong guess was that the prompt heartbeat could go, since the first test passe
 - `TestALeaderThatResignsHoldsItsManagersUntilItsTermHasEnded`, with real etcd
 - `TestANewTermsOrderMakesAHeartbeatDueOnceItsLeaderIsFound`
 
+## On real processes
+
+An independent test ran five racks and five coordinators, whose syncs were made 40 ms longer to widen the window. Three operators split, merged and moved ranges without a pause, and six clients each wrote a row and read it back through any front-end, with no retries.
+The leader was harmed twelve times. The machine's load average was 50 to 90, so the waits are rough: with no fault the longest was 0.46 s.
+
+| The leader | longest wait between writes in each try, s | ranges reopened |
+| --- | --- | --- |
+| is killed | 0.54, 0.79, 0.77 | 0 |
+| is told to stop | 0.52, 1.29, 0.74 | 2 |
+| is paused for 3 s | 0.57, 0.78, 1.06 | 2 |
+| resigns, because its links take 150 ms each way | 0.70, 1.10, 1.12 | 0 |
+
+All 3,787 writes and as many reads succeeded, and none was stale, across 195 changes. Each range that was reopened stayed with its owner. The old program was not run beside it, so this shows that the design holds, and not what it gains.
+
 ## What is left
 
-- None of this has been measured on real processes, or at full size. There a new leader dials some 600 owners at once.
+- This has not been measured at full size. There a new leader dials some 600 owners at once.
 - The leader still takes its own traffic for slow links, which is probably why it resigned.
 - A leader whose process is told to stop ends its term at once, and does not settle. Asking covers it.
 - A new leader needs three racks' extent nodes to report before it opens anything. Those that own no range are not asked, and may rest for 1 s.

@@ -44,6 +44,20 @@ This has not been fixed. The promise was narrowed instead, for these reasons.
 | The secondary withdraws its time when it hears of the loss | It may never hear, and a client may have read the time already. It would also hide the number by which an operator chooses whether to promote. |
 | Every storage node keeps the highest calendar that it has seen, and ranges start from that after a loss | It is the only one that could nearly work. It needs a new stored field and steady writes on every node, and still fails once those nodes are written off. It would date every account's writes in the future after one wrong step. |
 
+### Why every sound rule hides the time in an outage
+
+A second look asked whether any rule could end the case. Take a secondary that shows the time T and then hears nothing more, and compare three histories.
+
+1. The primary is dead.
+2. The primary has accepted a loss that took the link and the ranges' clocks with it, and its calendar is now before T.
+3. A cluster that never had a link has accepted a loss, and its calendar has always been right.
+
+The primary cannot tell 2 from 3, since a loss may take any record that it has made. It has to serve in 3, and has only its calendar to go by, so in 2 it dates a write before T.
+The secondary cannot tell 1 from 2, since it hears nothing in either. It must not show T in 2, so it cannot show T in 1.
+
+So a sound rule does exist, and we know two. The secondary could show the time only while it holds a lease from the primary, which would then wait that out after every accepted loss. Or it could ask the primary to confirm the link before each answer, which needs no clock and no stored state.
+Both take the time away from clients in every outage of the primary, which is when they read from the secondary and need it. Neither was built. The case needs a calendar that has been set back and an accepted loss together, and it stays open.
+
 ## The cost
 
 Each range of a linked account logs one record every 3 s, or three if the account has events. That is what it did before, since the closed timestamps ride on the watermarks' records. The leader makes two reads fewer in each round.

@@ -57,3 +57,9 @@ An independent test on real processes had a cluster of 0.8.0 lose the last two o
 **Broke:** the new command gave the loading to nodes of 0.8.0, as it would during an upgrade. They left gaps, so even after finalize Get Block List got 500, and the list with only the lost blocks put again got 400. The workers' methods get new IDs whenever their translation of rows changes, and the fix had missed that. They now have them, and `TestANodeOfAnEarlierReleaseIsGivenNoWork` stands for 0.8.0.
 
 **Held:** with that change, nodes of 0.8.0 that were given marks answered 500 or broke off the download, and never returned wrong bytes, even from a copy. None stopped. A restore by 0.8.0's own command was mended after the upgrade by putting every block again, and one in a new cluster by putting only the lost ones. Each was run once or twice.
+
+The carrying of gaps **held** in two more independent runs. A cluster of 0.8.0 lost all the bytes of a block blob and of an append blob, and 0.8.0 restored them. The list and the snapshot got 500 until finalize, and then worked.
+No list of the old IDs could be committed. A list that used the stand-in twice, an append, a rename, the encryption of the cluster and a second backup and restore each kept every length, and the lost bytes went on failing. A copy failed and made nothing.
+Those runs meant to lose only a block in the middle, but cutting the last replica's file short lost the whole extent, so that case has only the tests above.
+
+A second reader finds the two changed tests as strict. Their old assertions still run, at format 8, and the new ones cover format 9.

@@ -41,3 +41,6 @@ Uncommitted blocks make no directory, so the check is needed even when the desti
 The question is a Get Block List under a lease ID that nobody can have, which needs no new command. See `TestADirectorysRenameOntoALeaseOnUncommittedBlocksIsRefusedAtOnce`.
 
 **Held** in one run on real processes. Lease Blob got 404 in a mixed cluster, whichever release owned the range. After finalize, a lease kept out a block, a put, a delete, a create and a file's rename. It did so after a split, after its owner was killed, and in a restored copy. `TestTheLeaseOfUncommittedBlocksOutlastsAFailover` adds a second site.
+
+The directory's rename **held** in an independent test on real processes, once for each case. It got 412 and moved nothing when the leased name came after 300 others with uncommitted blocks, lay in another range, had just lost its owner, or was in a directory that existed.
+It succeeded whole when the lease had been released, had been broken, had lapsed, or was on a name that the rename did not need.

@@ -36,3 +36,6 @@ Any `crit`, and `b64` set to false, are refused. go-jose allowed `crit` to name 
 ## Attempts to break it
 
 An independent test sent tokens to real processes, once each. A group counted as a string, in a list, and as an object's `value`. It did not count in a nested list, as a number or under `Groups`. A number in `oid` was passed over, and text in `nbf` got 401.
+
+The change to `golang-jwt` **held** in another independent test, in which Python's `cryptography` signed the tokens for a real cluster, once each. All 25 sound ones were accepted: the ten algorithms, with and without `kid`, and headers with a malformed `x5c`, `jwk` or `nonce`.
+All 39 others were refused. They had `none` or `HS256`, another's key with or without a `jwk` that offered it, the wrong curve, `crit`, a repeated claim, a claim in the header or in capitals, a missing or extra part, or a changed payload. That commit changed no existing test.

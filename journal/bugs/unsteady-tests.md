@@ -88,6 +88,7 @@ Each failed once, in a whole run beside other work at a load of over 100.
 
 - `TestAccess`, on nodes with the race detector, read a download of 48 MiB before it finished an upload that it had begun earlier. The upload got 503. With a pause of 13 s it does so every time, on 0.8.0 too.
   That was a bug, [stalled-small-body](stalled-small-body.md). The test now finishes the upload first, and asserts the same.
+  A second reader finds it as strict. Both transfers still begin before the revocation and end at least 3 s after it, and the download's next bytes are asked for only a moment later than they were.
 - `TestDemo` had printed that all its checks passed when its limit of 90 s ended it. It was not changed.
 
 `TestAccess` was then run 50 times, and failed once in another way, which [has been mended since](starved-by-deletes.md). A write got 503 with "names are being deleted faster than they can be looked up".
