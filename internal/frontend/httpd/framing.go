@@ -68,12 +68,15 @@ type partialLine struct {
 // scan returns how much of b comes up to the end of an empty or malformed line, or all of it if there is none.
 func (l *partialLine) scan(b []byte) (n int, ended, malformed bool) {
 	for n < len(b) {
-		text, _, whole := bytes.Cut(b[n:], []byte{'\n'})
+		text, end := b[n:], bytes.IndexByte(b[n:], '\n')
+		if end >= 0 {
+			text = text[:end]
+		}
 		n += len(text)
 		if len(text) > 0 {
 			l.length, l.last = l.length+len(text), text[len(text)-1]
 		}
-		if !whole {
+		if end < 0 {
 			break
 		}
 		n++
@@ -90,7 +93,7 @@ func awaitRequest(in *bufio.Reader) error {
 	const maxBlankBytes = 4
 	for range maxBlankBytes {
 		next, err := in.Peek(1)
-		if err != nil || !bytes.ContainsAny(next, "\r\n") {
+		if err != nil || next[0] != '\r' && next[0] != '\n' {
 			return err
 		}
 		_, _ = in.Discard(1) // It has just been seen.
@@ -106,9 +109,9 @@ type requestLine struct {
 
 // cutRequestLine divides a request's head into its first line and its headers.
 func cutRequestLine(head string) (line requestLine, headers string, err error) {
-	first, headers, _ := strings.Cut(head, "\n")
-	line.method, first, _ = strings.Cut(strings.TrimSuffix(first, "\r"), " ")
-	line.target, first, _ = strings.Cut(first, " ")
+	first, headers := cutAt(head, '\n')
+	line.method, first = cutAt(strings.TrimSuffix(first, "\r"), ' ')
+	line.target, first = cutAt(first, ' ')
 	line.old = first == "HTTP/1.0"
 	if !isWord(line.method) || !isWord(line.target) || !isVersionOne(first) || strings.IndexByte(headers, 0) >= 0 {
 		return requestLine{}, "", ErrMalformed
@@ -126,13 +129,13 @@ func isVersionOne(protocol string) bool {
 func AppendHeaders(headers []Field, block string) ([]Field, error) {
 	for block != "" {
 		var line string
-		line, block, _ = strings.Cut(block, "\n")
+		line, block = cutAt(block, '\n')
 		line = strings.TrimSuffix(line, "\r")
 		if line == "" {
 			break
 		}
-		name, value, found := strings.Cut(line, ":")
-		if !found || !isWord(name) || strings.IndexByte(line, '\r') >= 0 {
+		name, value := cutAt(line, ':')
+		if len(name) == len(line) || !isWord(name) || strings.IndexByte(value, '\r') >= 0 {
 			return headers, ErrMalformed
 		}
 		if len(headers) == maxHeaders {
@@ -141,6 +144,14 @@ func AppendHeaders(headers []Field, block string) ([]Field, error) {
 		headers = append(headers, Field{name, trimBlanks(value)})
 	}
 	return headers, nil
+}
+
+// cutAt is strings.Cut, which takes two more calls to find that its separator is one byte.
+func cutAt(s string, separator byte) (before, after string) {
+	if i := strings.IndexByte(s, separator); i >= 0 {
+		return s[:i], s[i+1:]
+	}
+	return s, ""
 }
 
 func trimBlanks(s string) string {

@@ -60,7 +60,7 @@ func (r *Request) takeHostFrom(target string) {
 // parsePath finds the account at the start of the path, unless the host has the
 // form of Azure's own, as in acme.blob.example.com.
 func (r *Request) parsePath(raw string) error {
-	path, err := url.PathUnescape(raw)
+	path, err := unescape(raw, url.PathUnescape)
 	if err != nil || !strings.HasPrefix(raw, "/") {
 		return Fail("InvalidUri", "")
 	}
@@ -82,8 +82,8 @@ func (r *Request) parseQuery(query string) error {
 			continue
 		}
 		rawName, rawValue, hasValue := strings.Cut(pair, "=")
-		name, nameErr := url.QueryUnescape(rawName)
-		value, valueErr := url.QueryUnescape(rawValue)
+		name, nameErr := unescape(rawName, url.QueryUnescape)
+		value, valueErr := unescape(rawValue, url.QueryUnescape)
 		if nameErr != nil || valueErr != nil || len(r.Params) == maxParams {
 			return Fail("InvalidUri", "The query is malformed or has too many parameters.")
 		}
@@ -93,6 +93,14 @@ func (r *Request) parseQuery(query string) error {
 		}
 	}
 	return nil
+}
+
+// unescape spares most text the slow search that the library begins with.
+func unescape(text string, decode func(string) (string, error)) (string, error) {
+	if strings.IndexByte(text, '%') < 0 && strings.IndexByte(text, '+') < 0 {
+		return text, nil
+	}
+	return decode(text)
 }
 
 // ValidVersion reports whether text has the form of a version of the API. Any

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"bytes"
 	"io"
 	"iter"
 	"net/http"
@@ -45,12 +46,12 @@ type header struct {
 // SetHeader adds a header, whose name is sent as given. Each is set only once,
 // and Content-Length never.
 func (w *Response) SetHeader(name, value string) {
-	w.endLine(name, append(w.beginLine(name), value...))
+	w.endText(name, append(w.beginLine(name), value...))
 }
 
 // SetBytes is like SetHeader. It copies value.
 func (w *Response) SetBytes(name string, value []byte) {
-	w.endLine(name, append(w.beginLine(name), value...))
+	w.endText(name, append(w.beginLine(name), value...))
 }
 
 // SetInt adds a header that holds a number.
@@ -75,15 +76,21 @@ func (w *Response) beginLine(name string) []byte {
 	return append(append(w.lines, name...), ": "...)
 }
 
+// endText is endLine for a value that may come from a URL, and must not be able to end its line.
+func (w *Response) endText(name string, lines []byte) {
+	value := lines[len(w.lines)+len(name):]
+	for _, end := range [...]byte{'\r', '\n'} {
+		for rest := value; bytes.IndexByte(rest, end) >= 0; {
+			rest = rest[bytes.IndexByte(rest, end):]
+			rest[0] = ' '
+		}
+	}
+	w.endLine(name, lines)
+}
+
 // endLine takes what beginLine returned, with a value after it.
 func (w *Response) endLine(name string, lines []byte) {
 	from := len(w.lines) + len(name) + len(": ")
-	// A value may come from a URL, and must not be able to end its line.
-	for i, value := 0, lines[from:]; i < len(value); i++ {
-		if value[i] == '\r' || value[i] == '\n' {
-			value[i] = ' '
-		}
-	}
 	w.lines, w.headers = append(lines, "\r\n"...), append(w.headers, header{name, from, len(lines)})
 }
 

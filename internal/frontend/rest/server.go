@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/time/rate"
@@ -37,9 +36,7 @@ type Server struct {
 	log      *slog.Logger
 	logLimit *rate.Limiter
 
-	instance uint64
-	requests atomic.Uint64
-	calls    sync.Pool
+	calls sync.Pool
 }
 
 // call is the memory of one request and its response.
@@ -47,6 +44,7 @@ type call struct {
 	request  Request
 	response Response
 	counted  traffic.Request
+	ids      requestIDs
 
 	usualHeaders [8]header // The memory of the response's, unless it has more.
 }
@@ -54,8 +52,8 @@ type call struct {
 // NewServer makes a server.
 func NewServer(http *httpd.Server, log *slog.Logger) *Server {
 	return &Server{
-		http: http, log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), instance: rand.Uint64(),
-		calls: sync.Pool{New: func() any { return new(call) }}, Meter: traffic.NewMeter(func(string) bool { return false }),
+		http: http, log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines),
+		calls: sync.Pool{New: func() any { return &call{ids: requestIDs{rand.Uint64(), rand.Uint64()}} }}, Meter: traffic.NewMeter(func(string) bool { return false }),
 	}
 }
 
@@ -68,7 +66,7 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	experiment.PlantCosts()
 	c := s.calls.Get().(*call)
 	r, w := &c.request, &c.response
-	s.begin(r, service.Kind, x)
+	s.begin(r, &c.ids, service.Kind, x)
 	r.takeHostFrom(x.Target)
 	r.state.stay.Uses(prefetch.Of(c))
 	w.headers = c.usualHeaders[:0]
@@ -100,9 +98,9 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 }
 
 // begin makes r the request of x. It assigns no literal with fields, which would be built on the stack and then copied.
-func (s *Server) begin(r *Request, service Kind, x *httpd.Exchange) {
+func (s *Server) begin(r *Request, ids *requestIDs, service Kind, x *httpd.Exchange) {
 	state := newState(x.TimeLimitFromArrival(), x.Client(), x.Reservation())
-	id := s.appendRequestID(state.id[:0])
+	id := ids.appendNext(state.id[:0])
 	params := r.Params[:0]
 	*r = Request{}
 	r.Service, r.Method, r.Version, r.ID = service, x.Method, LatestVersion, unsafe.String(&id[0], len(id))

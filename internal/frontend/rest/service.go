@@ -103,11 +103,14 @@ func (s *Server) fail(service *Service, w *Response, r *Request, err error) {
 	w.Fail(r, e)
 }
 
-// appendRequestID appends a GUID that no other request has had.
-func (s *Server) appendRequestID(b []byte) []byte {
+// requestIDs are a series of GUIDs that no other request has had. Each call has its own, so processors share no counter.
+type requestIDs struct{ series, last uint64 }
+
+func (ids *requestIDs) appendNext(b []byte) []byte {
 	var id [16]byte
-	binary.BigEndian.PutUint64(id[:], s.instance)
-	binary.BigEndian.PutUint64(id[8:], s.requests.Add(1))
+	ids.last++
+	binary.BigEndian.PutUint64(id[:], ids.series)
+	binary.BigEndian.PutUint64(id[8:], ids.last)
 	return AppendGUID(b, id)
 }
 

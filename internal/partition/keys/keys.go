@@ -23,14 +23,13 @@ const (
 
 // AppendEscaped appends part of a partition key. Parts may be appended in turn.
 func AppendEscaped[T ~string | ~[]byte](dst []byte, part T) []byte {
+	from := 0
 	for i := range len(part) {
 		if c := part[i]; c <= escape {
-			dst = append(dst, escape, c+1)
-		} else {
-			dst = append(dst, c)
+			dst, from = append(append(dst, part[from:i]...), escape, c+1), i+1
 		}
 	}
-	return dst
+	return append(dst, part[from:]...)
 }
 
 // Unescape reverses AppendEscaped. The result may alias escaped.
@@ -57,8 +56,10 @@ func AppendRow[T ~string | ~[]byte](dst []byte, row T) []byte {
 
 // Split returns a key's boundary and its row. Appending to the boundary copies it.
 func Split(key []byte) (boundary, row []byte) {
-	boundary, row, _ = bytes.Cut(key, []byte{separator})
-	return boundary[:len(boundary):len(boundary)], row
+	if i := bytes.IndexByte(key, separator); i >= 0 {
+		return key[:i:i], key[i+1:]
+	}
+	return key[:len(key):len(key)], nil
 }
 
 // Boundary returns the boundary just before key's partition.
@@ -80,8 +81,10 @@ func Shorten(boundary []byte, limit int) []byte {
 
 // Tenant returns the part of a key before its first slash.
 func Tenant(key []byte) []byte {
-	tenant, _, _ := bytes.Cut(key, []byte{'/'})
-	return tenant
+	if i := bytes.IndexByte(key, '/'); i >= 0 {
+		return key[:i]
+	}
+	return key
 }
 
 // Resource returns the part of a key's boundary before its third slash. That names a container, a table or a queue.
