@@ -99,6 +99,10 @@ func (m *maintenance) tick(now time.Duration, server serverTotals) {
 	} else if m.writes.isPacing() {
 		startAll(m.writes.endPacing())
 	}
+	if heldFor, report := m.writes.reviewHold(now, server.lacksMemory); report {
+		m.logger.Info("writes are waiting for a flush or a compaction", "for", heldFor, "runs", stats.Runs, "log_bytes", unflushed.logBytes(), "paced_above", pacedAbove,
+			"flush_awaits_others", m.checkpoints.awaitsSlot.Load(), "flushed_bytes", m.checkpoints.storedBytes.Load(), "server_lacks_memory", server.lacksMemory)
+	}
 	if m.tables.hasLingering() {
 		m.compactions.wanted.Notify()
 	}

@@ -36,7 +36,7 @@ func (s *Server) maintenanceTick() {
 	var flushesAwaited bool
 	now := s.clock.Uptime()
 	ranges := s.allRanges()
-	totals := serverTotals{ranges: len(ranges), loggedBytes: s.counters.loggedBytes.Load()}
+	totals := serverTotals{ranges: len(ranges), loggedBytes: s.counters.loggedBytes.Load(), lacksMemory: !s.budget.takesWrite(s.memtableBytes.Load(), 0)}
 	linkRate, seenFull := s.config.Streams.Window().BytesPerSecond()
 	bound := boundLogs(linkRate, s.budget.flushBytes)
 	// Writes are not held back for a rate that is only a guess, nor for flushes that are all stuck.

@@ -28,6 +28,7 @@ const (
 type serverTotals struct {
 	ranges      int
 	loggedBytes int64 // Written to logs since it started.
+	lacksMemory bool  // Its memtables take no more writes.
 }
 
 // unflushedWrites is what a range has written since its last flush began.

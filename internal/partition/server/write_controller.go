@@ -42,6 +42,8 @@ type writeController struct {
 	earnedAt     time.Duration // The uptime at which tokens were last earned, or pacing began.
 	stuck        bool          // That was over flushStuckAfter ago.
 	closed       bool
+
+	heldSince, reportAfter time.Duration // The second is zero unless small writes were held at the last tick.
 }
 
 // tokenBucket has the tokens for one kind of write, and the writes that wait for them.
@@ -150,6 +152,22 @@ func (c *writeController) review(tree lsm.Stats) (becameFull bool) {
 	full := tree.ListedBytes >= lsm.FullListedBytes
 	wasFull := c.full.Swap(full)
 	return full && !wasFull
+}
+
+// reviewHold says for how long every maintenance tick has found small writes held. It asks for a report each time that has doubled.
+func (c *writeController) reviewHold(now time.Duration, lacksMemory bool) (heldFor time.Duration, report bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch held := lacksMemory || c.tooManyRuns.Load() || len(c.small.waiting) > 0 || c.stuck && c.small.tokens <= 0; {
+	case !held:
+		c.reportAfter = 0
+	case c.reportAfter == 0:
+		c.heldSince, c.reportAfter = now, tickInterval
+	case now-c.heldSince >= c.reportAfter:
+		c.reportAfter *= 2
+		return now - c.heldSince, true
+	}
+	return 0, false
 }
 
 // rejects reports whether a write that is about to run must be turned away. One that cannot wait for tokens needs them now.

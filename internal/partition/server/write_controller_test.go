@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"strake/internal/partition"
 	"strake/internal/partition/lsm"
@@ -66,6 +67,24 @@ func TestWaitingWritesStartInOrderAsAFlushEarnsTokens(t *testing.T) {
 	expect("paying off what that overdrew", c.earn((largeWriteBytes-1)*flushedPerToken, 0), nil)
 	expect("enough for two", c.earn(2*largeWriteBytes*flushedPerToken, 0), waiting[1:3])
 	expect("the end of the flush", c.endPacing(), waiting[3:])
+}
+
+func TestAHoldIsReportedAtEverLongerIntervals(t *testing.T) {
+	c := outOfTokens()
+	var reported []time.Duration
+	for tick := range time.Duration(16) {
+		runs := maxRuns
+		if tick == 0 || tick == 11 || tick == 13 { // Only large writes wait then.
+			runs--
+		}
+		c.review(lsm.Stats{Runs: runs})
+		if heldFor, report := c.reviewHold(tick*tickInterval, false); report {
+			reported = append(reported, heldFor/tickInterval)
+		}
+	}
+	if !slices.Equal(reported, []time.Duration{1, 2, 4, 8, 1}) {
+		t.Errorf("it was reported after %d ticks", reported)
+	}
 }
 
 func TestWritesAreRejectedWhenMemtablesTakeTooMuch(t *testing.T) {
