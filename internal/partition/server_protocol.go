@@ -122,7 +122,7 @@ var (
 	Open = rpc.Procedure[OpenRequest, rpc.None]{ID: 0x0410, Name: "range.open"}
 
 	// StandBy has a server prepare for an Open of that assignment, which may follow within StandbyLife. It
-	// answers at once, and the assignment is not yet anybody's.
+	// answers once it has replayed the log, or before format 9 perhaps at once. The assignment is not yet anybody's.
 	StandBy = rpc.Procedure[OpenRequest, rpc.None]{ID: 0x041c, Name: "range.stand-by"}
 
 	// Checkpoint flushes a range while it serves, so that a Yield is quick.
@@ -195,7 +195,7 @@ type Order struct {
 	// Merge has Checkpoint refuse while the range is ahead of the cluster's run time.
 	Merge bool `cbor:"Merge,omitempty"`
 
-	// NoFlush has Yield leave a log of any length to the next owner, which can replay it sooner than this one could flush it.
+	// NoFlush has Checkpoint and Yield leave a log of any length to the next owner, which can replay it sooner than this one could flush it.
 	NoFlush bool `cbor:"NoFlush,omitempty"`
 }
 

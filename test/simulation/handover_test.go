@@ -60,3 +60,11 @@ func TestAStoppedRangeWaitsForAtMostTwoCommits(t *testing.T) {
 		})
 	}
 }
+
+func TestAMovedRangeStopsForNoCommit(t *testing.T) {
+	scenario(t, 5, func(c *cluster) {
+		if commits := c.commitsAwaited(func() { c.reshape("move", ledgerKey(0), c.another(0).addr) }); commits > 0 {
+			c.Errorf("writes waited for %d commits", commits)
+		}
+	})
+}

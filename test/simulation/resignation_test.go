@@ -84,7 +84,7 @@ func (c *cluster) interruptChange(verb string, moment time.Duration, leave func(
 
 // The moments are closer together than a commit takes, and span a change from its preparation until its ranges are open.
 func TestAChangeOfLeaderStopsNoRangeForLong(t *testing.T) {
-	const firstMoment, step, lastMoment = 125 * time.Millisecond, 35 * time.Millisecond, 230 * time.Millisecond
+	const firstMoment, step, lastMoment = 20 * time.Millisecond, 35 * time.Millisecond, 230 * time.Millisecond
 	for name, tc := range map[string]struct {
 		leave     func(*cluster)
 		upgrading bool
@@ -106,7 +106,8 @@ func TestAChangeOfLeaderStopsNoRangeForLong(t *testing.T) {
 						}
 					})
 				}
-				if all > 0 != tc.failsOver { // If a death causes none, every moment has missed the stop.
+				missedTheStop := all == 0 && tc.failsOver && verb != "move" // A move does not stop for its commit.
+				if all > 0 && !tc.failsOver || missedTheStop {
 					t.Errorf("there were %d failovers", all)
 				}
 			})

@@ -31,6 +31,9 @@ type Snapshot struct {
 
 	// Full means that most servers have no processor to spare, or have queues.
 	Full bool
+
+	// Debt is the Cost of the actions so far, less the time that has passed. It is not negative.
+	Debt time.Duration
 }
 
 // Server is what the balancer knows of a server.
@@ -96,6 +99,8 @@ type Action struct {
 	Parts  []Part   // The ranges that result, in key order.
 	Reason string
 	Urgent bool // The load is far beyond what a passing disturbance could explain.
+
+	Cost time.Duration // Zero unless it is optional.
 
 	// Relieves means that requests queue at the range's server, so each moment adds to their wait.
 	Relieves bool
@@ -163,12 +168,12 @@ func (p Policy) Decide(snapshot Snapshot) Plan {
 	if len(snapshot.Servers) == 0 {
 		return Plan{SampleAbove: unreachableDemand}
 	}
-	d := &decision{Policy: p, scale: p.newScale(snapshot), full: snapshot.Full, taken: make([]bool, len(snapshot.Ranges))}
-	d.budget = maxRunning(len(snapshot.Servers))
+	d := &decision{Policy: p, scale: p.newScale(snapshot), full: snapshot.Full, debt: snapshot.Debt, taken: make([]bool, len(snapshot.Ranges))}
+	d.slots = maxRunning(len(snapshot.Servers))
 	for i, r := range snapshot.Ranges {
 		d.taken[i] = r.Busy || r.Server == NoServer
 		if r.Busy && r.Server != NoServer {
-			d.budget--
+			d.slots--
 		}
 	}
 	plan := Plan{SampleAbove: unreachableDemand, Ebbing: d.ebbing}
@@ -210,7 +215,8 @@ type decision struct {
 	*scale
 	taken   []bool // By range: no action may name it.
 	full    bool
-	budget  int
+	debt    time.Duration
+	slots   int // How many more changes may be under way.
 	actions []Action
 }
 
@@ -227,5 +233,6 @@ func (d *decision) add(action Action) {
 	if action.Kind == Merge {
 		d.taken[action.Range+1] = true
 	}
-	d.budget--
+	d.slots--
+	d.debt += action.Cost
 }

@@ -9,8 +9,8 @@ const (
 	// are saturated together, as on one machine, any division of the load would otherwise look right.
 	leastIdle = 0.1
 
-	// A Gauge averages over this many heartbeats, which is longer than a compaction or a surge's backlog lasts.
-	gaugeReports = 40
+	// A Gauge averages over this many heartbeats, which is longer than a compaction, a surge's backlog or a host's busy spell lasts.
+	gaugeReports = 400
 )
 
 // Gauge measures what a server can carry: the load that it has, and what its idle processors

@@ -10,7 +10,7 @@ const (
 	oneKeyMergeDelay = 10 * time.Minute
 
 	// A hot prefix that keeps moving leaves cold ranges behind faster than those delays would let them go. So while
-	// there are more than spareRanges and rangesPerServer allow, a few cold seconds are enough.
+	// there are more than spareRanges and rangesPerServer allow, a few idle seconds are enough, and the merge costs nothing.
 	spareRanges, rangesPerServer = 8, 2
 	surplusMergeDelay            = 3 * time.Second
 
@@ -21,14 +21,21 @@ const (
 )
 
 // mergeCold joins neighbours that have been both cold and small. Merges are
-// never urgent, so they leave most of the budget free for a surge.
+// never urgent, so they leave most of the slots free for a surge.
 func (d *decision) mergeCold() {
 	reserved := maxRunning(len(d.loads)) * 3 / 4
 	surplus := d.surplus()
-	for i := 0; i+1 < len(d.ranges) && d.budget > reserved; i++ {
+	for i := 0; i+1 < len(d.ranges) && d.slots > reserved; i++ {
 		left, right := d.ranges[i], d.ranges[i+1]
-		if d.taken[i] || d.taken[i+1] || !d.mayMerge(left, right, surplus > 0) {
+		if d.taken[i] || d.taken[i+1] || left.NoMerge || right.NoMerge || !areSmall(left, right) {
 			continue
+		}
+		var cost time.Duration
+		if surplus <= 0 || !left.isIdle() || !right.isIdle() || min(left.Age, right.Age) < surplusMergeDelay {
+			if d.debt >= maxDebt/2 || !d.areCold(left, right) || !hasRested(left) || !hasRested(right) {
+				continue
+			}
+			cost = mergeCost
 		}
 		stays, joins := i, i+1
 		if d.weights[joins] > d.weights[stays] {
@@ -41,17 +48,17 @@ func (d *decision) mergeCold() {
 		d.take(d.ranges[joins].Server, d.weights[joins])
 		d.put(server, d.weights[joins])
 		surplus--
-		d.add(Action{Kind: Merge, Range: i, Parts: []Part{{server, 1}}, Reason: "both are cold and small"})
+		d.add(Action{Kind: Merge, Range: i, Parts: []Part{{server, 1}}, Cost: cost, Reason: "both are cold and small"})
 	}
 }
 
-// surplus is how many more cold and small ranges there are than the cluster may keep in case their load returns.
+// surplus is how many more idle and small ranges there are than the cluster may keep in case their load returns.
 // There is none unless load is still making new ranges, so a pause in the load costs no splits afterwards.
 func (d *decision) surplus() int {
 	surplus, isGrowing := -spareRanges-rangesPerServer*len(d.servers), false
 	for _, r := range d.ranges {
-		if !d.areCold(r, Range{}, r.RecentPeak) {
-			isGrowing = isGrowing || r.Age < spreadTime && !d.areCold(r, Range{}, r.Latest)
+		if !r.isIdle() {
+			isGrowing = isGrowing || r.Age < spreadTime && r.Latest >= trivialRequests
 		} else if !r.Busy && !r.NoMerge && areSmall(r, Range{}) {
 			surplus++
 		}
@@ -62,19 +69,10 @@ func (d *decision) surplus() int {
 	return surplus
 }
 
-func (d *decision) mayMerge(left, right Range, hasSurplus bool) bool {
-	switch {
-	case left.NoMerge || right.NoMerge || !areSmall(left, right):
-		return false
-	case hasSurplus && min(left.Age, right.Age) >= surplusMergeDelay:
-		return d.areCold(left, right, left.RecentPeak+right.RecentPeak)
-	}
-	return d.areCold(left, right, left.Peak+right.Peak) && hasRested(left) && hasRested(right)
-}
+func (r Range) isIdle() bool { return r.RecentPeak < trivialRequests }
 
-// areCold takes the most requests a second that the two ranges have drawn together.
-func (d *decision) areCold(left, right Range, peak float64) bool {
-	limit := d.demandOf(d.MergeBelow)
+func (d *decision) areCold(left, right Range) bool {
+	limit, peak := d.demandOf(d.MergeBelow), left.Peak+right.Peak
 	return peak < limit.Requests && left.Demand.Load+right.Demand.Load < limit.Load &&
 		max(d.weightBySaturation(&left, peak), d.weightBySaturation(&right, peak)) < d.MergeBelow
 }

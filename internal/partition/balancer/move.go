@@ -19,10 +19,6 @@ const (
 	// overruleLoad is how heavy a server must be, in shares, to lose ranges
 	// that an operator put there.
 	overruleLoad = 1.5
-
-	// While servers can be spared, a share is a small part of what one can carry. Up to this many shares then do
-	// less harm than moves would, which would follow every change in the servers' measured speeds.
-	sparseOverloaded = 1.3
 )
 
 // moveByLoad takes ranges from the heaviest servers to the lightest, for as long
@@ -45,7 +41,7 @@ func (d *decision) moveByLoad() {
 		}
 	}
 	for _, from := range heaviestFirst(upTo(len(d.loads)), d.loads) {
-		for d.budget > 0 && d.loads[from] > 1 && d.isWorthRelieving(from) {
+		for d.slots > 0 && d.loads[from] > 1 && d.isWorthRelieving(from) {
 			if !d.relieve(from, movable[from], calm) {
 				break
 			}
@@ -70,7 +66,8 @@ func (d *decision) mayMove(r Range) bool {
 // Calm is how long each server has gone without a new range.
 func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	to := d.bestFor(d.PartLoad, from)
-	overloaded := d.loads[from] > d.Overloaded+d.slack(d.Overloaded, calm[from]) && (!d.sparse || d.loads[from] > sparseOverloaded)
+	// While servers can be spared, a share is a small part of what one can carry, and moves would only follow their measured speeds.
+	overloaded := d.loads[from] > d.Overloaded+d.slack(d.Overloaded, calm[from]) && (!d.sparse || d.loads[from] > pressingLoad)
 	underused := !d.sparse && d.loads[to] < d.Underused-d.slack(d.Underused, calm[to])
 	if !overloaded && !underused || d.servers[to].Overloaded && !d.servers[from].Overloaded {
 		return false
@@ -86,8 +83,11 @@ func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	if best < 0 {
 		return false
 	}
-	d.move(best, to, fmt.Sprintf("its server has %.2f times its share, and another %.2f", d.loads[from], d.loads[to]))
-	return true
+	cost, affordable := d.price(best)
+	if affordable {
+		d.move(best, to, Action{Cost: cost, Reason: fmt.Sprintf("its server has %.2f times its share, and another %.2f", d.loads[from], d.loads[to])})
+	}
+	return affordable
 }
 
 // clearAroundHotKeys gives a server to each key that needs one, and to any other such load
@@ -101,18 +101,20 @@ func (d *decision) clearAroundHotKeys(movable [][]int) {
 			continue
 		}
 		for _, i := range movable[r.Server] {
-			if i == hot || d.taken[i] || d.budget <= 0 || d.ranges[i].Demand.Requests < 1 {
+			if i == hot || d.taken[i] || d.slots <= 0 || d.ranges[i].Demand.Requests < 1 {
 				continue
 			}
 			if to := d.bestFor(d.weights[i], r.Server); d.loads[to]+d.loadOn(to, d.weights[i]) < d.loadOn(r.Server, d.weights[hot]) {
-				d.move(i, to, "it shares a server with a hot key")
+				d.move(i, to, Action{Reason: "it shares a server with a hot key"})
 			}
 		}
 	}
 }
 
-func (d *decision) move(i, to int, reason string) {
+// move completes an action that says only why.
+func (d *decision) move(i, to int, action Action) {
 	d.take(d.ranges[i].Server, d.weights[i])
 	d.put(to, d.weights[i])
-	d.add(Action{Kind: Move, Range: i, Parts: []Part{{to, 1}}, Reason: reason})
+	action.Kind, action.Range, action.Parts = Move, i, []Part{{to, 1}}
+	d.add(action)
 }

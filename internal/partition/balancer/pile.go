@@ -33,7 +33,7 @@ func (d *decision) spreadPiles() {
 	}
 	takers := slices.DeleteFunc(upTo(len(d.servers)), func(s int) bool { return d.servers[s].Barred || d.servers[s].Overloaded })
 	for i, r := range d.ranges {
-		if d.budget <= 0 || len(d.actions) >= maxPileMoves || len(takers) == 0 {
+		if d.slots <= 0 || len(d.actions) >= maxPileMoves || len(takers) == 0 {
 			return
 		}
 		if !isInUse(r) || d.taken[i] || r.NoMove || r.Age < restTime || !queues[r.Server] {
@@ -44,8 +44,7 @@ func (d *decision) spreadPiles() {
 			to := slices.MinFunc(takers, func(a, b int) int { return cmp.Compare(counts[a], counts[b]) })
 			counts[r.Server]--
 			counts[to]++
-			d.move(i, to, fmt.Sprintf("its server cannot keep up with %d of the %d ranges that are in use", pile, total))
-			d.actions[len(d.actions)-1].Relieves = true
+			d.move(i, to, Action{Relieves: true, Reason: fmt.Sprintf("its server cannot keep up with %d of the %d ranges that are in use", pile, total)})
 		}
 	}
 }

@@ -22,6 +22,9 @@ const (
 	firstParts = 10
 	headroom   = 7
 
+	// Beyond those, parts go to servers that do other work only up to one in so many.
+	disturbedOneIn = 16
+
 	// The parts of a split inherit its backlog. They get drainTime to show how they cope, and
 	// until spreadTime they are split again only if they are offered more than they serve.
 	drainTime  = 2 * time.Second
@@ -132,31 +135,32 @@ func (d *decision) relieveSaturated() (hasRoom bool) {
 	return hasRoom
 }
 
-// relieveServer takes a saturated server's ranges, the busiest first.
+// relieveServer takes a saturated server's ranges, the busiest first. Those that would overload any server are
+// split together, and never moved whole. Only if none can be split are the others moved.
 func (d *decision) relieveServer(server int, ranges []int, v *vacancies) {
-	calls := func(i int) bool { return d.ranges[i].callsForRelief(d.servers[server].LoadHasRisen, d.ranges) }
-	changing := func(i int) bool { return d.taken[i] && d.ranges[i].work() >= minMovedWork*v.work[server] }
-	if d.budget <= 0 || !slices.ContainsFunc(ranges, calls) || slices.ContainsFunc(ranges, changing) {
+	hasRisen := d.servers[server].LoadHasRisen
+	calls := func(i int) bool { return d.ranges[i].callsForRelief(hasRisen, d.ranges) }
+	isChanging := slices.ContainsFunc(ranges, func(i int) bool { return d.taken[i] && d.ranges[i].work() >= minMovedWork*v.work[server] })
+	if !slices.ContainsFunc(ranges, calls) || isChanging && !hasRisen {
 		return
 	}
-	movesNeighbours := true
-	if busiest := d.ranges[ranges[0]]; v.isDominant(busiest) {
-		movesNeighbours = calls(ranges[0])
-		if movesNeighbours && (busiest.Samples == nil || !v.isHot(busiest) || d.spread(ranges[0], v)) {
-			return
+	movesNeighbours, isRelieved := !v.isDominant(d.ranges[ranges[0]]), isChanging
+	for _, i := range ranges {
+		if r := d.ranges[i]; d.slots > 0 && !d.taken[i] && v.isDominant(r) && calls(i) {
+			movesNeighbours = true
+			isRelieved = r.Samples == nil || !v.isHot(r) || d.spread(i, v) || isRelieved
 		}
 	}
 	var moved float64
 	for _, i := range ranges[1:] {
 		r := d.ranges[i]
-		if d.budget <= 0 || moved >= roomBelow*v.work[server] {
+		if isRelieved || d.slots <= 0 || moved >= roomBelow*v.work[server] {
 			return
 		}
 		isWorthIt := r.isStuck() || movesNeighbours && r.work() >= minMovedWork*v.work[server]
 		if isWorthIt && !d.taken[i] && r.Age >= restTime && len(v.beyond(server)) > 0 {
 			moved += r.work()
-			d.move(i, v.take(server, 1)[0], "requests queue at its server")
-			d.actions[len(d.actions)-1].Relieves = true
+			d.move(i, v.take(server, 1)[0], Action{Relieves: true, Reason: "requests queue at its server"})
 		}
 	}
 }
@@ -176,7 +180,10 @@ func (d *decision) spread(i int, v *vacancies) bool {
 	if len(profile) < 2 || profile.hottest().Fraction >= dominantFraction {
 		return false
 	}
-	wanted := min(max(least, int(math.Ceil(headroom*r.Queue.excess()))), d.MaxParts, len(v.beyond(r.Server))+1, max(firstParts, v.countUnused(r.Server)))
+	// The range has only a part of its server's work, if others surge too.
+	needed := math.Ceil(headroom * r.Queue.excess() * min(1, 2*r.work()/v.work[r.Server]))
+	allowed := max(firstParts, v.countUnused(r.Server), len(d.servers)/disturbedOneIn)
+	wanted := min(max(least, int(needed)), allowed, d.MaxParts, len(v.beyond(r.Server))+1)
 	at, fractions := profile.cut(r.Bounds, wanted, math.Inf(1))
 	if len(at) == 0 {
 		return false
@@ -198,7 +205,7 @@ func (d *decision) evenOutParts() {
 	vacancies := sync.OnceValue(func() *vacancies { return newVacancies(Snapshot{Servers: d.servers, Ranges: d.ranges}) })
 	isRelieving := len(d.actions) > 0
 	for i, r := range d.ranges {
-		if isRelieving || d.budget <= 0 || d.taken[i] || !r.isSpreading() || r.Age < drainTime || len(r.Samples) < 2*samplesPerPart {
+		if isRelieving || d.slots <= 0 || d.taken[i] || !r.isSpreading() || r.Age < drainTime || len(r.Samples) < 2*samplesPerPart {
 			continue
 		}
 		times := r.work() / meanWorkOfParts(d.ranges, r)

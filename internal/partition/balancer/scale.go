@@ -44,7 +44,8 @@ type scale struct {
 	servers []Server
 	quiet   bool
 	ebbing  bool
-	sparse  bool      // The load does not need every server.
+	sparse  bool // The load does not need every server.
+	total   Demand
 	share   Demand    // What a weight of 1 stands for.
 	weights []float64 // By range.
 
@@ -72,6 +73,7 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 	s := &scale{
 		ranges: snapshot.Ranges, servers: snapshot.Servers,
 		quiet: needed < 1, ebbing: latest+trivialRequests < ebbFraction*total.Requests, sparse: needed < float64(count),
+		total:   total,
 		share:   p.share(total, min(needed, float64(count)), snapshot.Ranges),
 		weights: make([]float64, len(snapshot.Ranges)), provenWork: provenIn(snapshot).work, machinePeaks: newMachineTotals(snapshot.Servers),
 		speeds: make([]float64, count), loads: make([]float64, count), peaks: make([]float64, count), crowds: make([]float64, count),

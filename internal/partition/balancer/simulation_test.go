@@ -67,9 +67,11 @@ func TestLoadSpreadsOnlyAsFarAsItNeeds(t *testing.T) {
 
 func TestNothingMovesAsLoadEnds(t *testing.T) {
 	w := size{10, 100, 0, 5000}.world(t, balancer.DefaultPolicy(), 1)
-	w.run(time.Minute)
+	w.run(110 * time.Second) // Its cold ranges have been merged once, and are resting.
 	w.rate = 0
-	if _, actions := w.run(time.Minute); actions > 0 {
+	clear(w.actions)
+	const byChance = 2 // Neighbours that were all but cold.
+	if _, actions := w.run(time.Minute); actions > min(w.actions[balancer.Merge], byChance) {
 		t.Errorf("%v", w.actions)
 	}
 }
@@ -211,5 +213,24 @@ func measureResponse(b *testing.B, policy balancer.Policy, s size) {
 	}
 	for name, mean := range means {
 		b.ReportMetric(mean, name)
+	}
+}
+
+// This is the run of test/fleet with its warm-up, from the ranges that its loading leaves. Capacities wander, as on virtual machines.
+func TestASurgeOnSixHundredUnevenServersMakesFewChanges(t *testing.T) {
+	t.Parallel()
+	w := size{600, 2600, 0, peakRate}.world(t, balancer.DefaultPolicy(), 1)
+	w.speeds = map[int]float64{}
+	for second := -20; second < 130; second += 5 {
+		for range w.servers / 4 {
+			w.speeds[w.random.IntN(w.servers)] = 0.8 + 0.4*w.random.Float64()
+		}
+		if second == 15 {
+			w.surge(77)
+		}
+		w.run(5 * time.Second)
+	}
+	if t.Log(w.actions); w.actionCount() > 200 || w.imbalance() > balanced {
+		t.Errorf("%v, and the busiest server has %.2f shares", w.actions, w.imbalance())
 	}
 }

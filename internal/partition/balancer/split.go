@@ -44,12 +44,15 @@ func (d *decision) splitByLoad() {
 	var hot []int
 	for i, r := range d.ranges {
 		tooHeavy := d.weights[i] > d.SplitAbove+d.slack(d.SplitAbove, r.Age)
+		if d.sparse && !d.taken[i] && d.loads[r.Server] <= pressingLoad { // Its server has far more room than shares show.
+			continue
+		}
 		if tooHeavy && !d.taken[i] && d.isWorthRelieving(r.Server) && r.Age >= settleTime && !r.isSpreading() && !holdsOneKey(r.Bounds) {
 			hot = append(hot, i)
 		}
 	}
 	for _, i := range heaviestFirst(hot, d.weights) {
-		if d.budget <= 0 {
+		if d.slots <= 0 {
 			return
 		}
 		d.considerSplit(i)
@@ -58,6 +61,10 @@ func (d *decision) splitByLoad() {
 
 func (d *decision) considerSplit(i int) {
 	r, weight := d.ranges[i], d.weights[i]
+	cost, affordable := d.price(i)
+	if !affordable {
+		return
+	}
 	if len(r.Samples) < 2*samplesPerPart {
 		d.taken[i] = r.Samples == nil // Its samples are on their way, and a move would delay them.
 		return
@@ -77,7 +84,7 @@ func (d *decision) considerSplit(i int) {
 		fractions[growing] = min(1, expectedGrowth*fractions[growing])
 	}
 	d.add(Action{
-		Kind: Split, Range: i, At: at, Parts: d.placeParts(i, fractions, growing), Urgent: weight > urgentLoad,
+		Kind: Split, Range: i, At: at, Parts: d.placeParts(i, fractions, growing), Urgent: weight > urgentLoad, Cost: cost,
 		Reason: fmt.Sprintf("it draws %.0f requests/s, %.1f times a server's share", r.Demand.Requests, weight),
 	})
 }
@@ -123,7 +130,7 @@ func (d *decision) placeParts(i int, fractions []float64, growing int) []Part {
 func (d *decision) splitBySize() {
 	for i, r := range d.ranges {
 		tooLarge := r.RowBytes > maxRowBytes || r.BlobBytes > maxBlobBytes || r.RootShare > maxRootShare
-		if !tooLarge || d.taken[i] || d.budget <= 0 || r.NoSizeSplit || r.Age < sizeSettleTime || holdsOneKey(r.Bounds) {
+		if !tooLarge || d.taken[i] || d.slots <= 0 || r.NoSizeSplit || r.Age < sizeSettleTime || holdsOneKey(r.Bounds) {
 			continue
 		}
 		other := d.bestFor(0, r.Server) // It is the data that needs room.

@@ -112,7 +112,7 @@ func (v *vacancies) arePlentiful() bool {
 	return 4*len(slices.DeleteFunc(slices.Clone(v.free), func(s int) bool { return v.work[s] > 0 })) >= len(v.servers)
 }
 
-// take chooses up to n of the servers that have room for another's load. They then have none.
+// take chooses up to n of the servers that have room for another's load, on different machines if there are enough. They then have none.
 func (v *vacancies) take(from, n int) []int { return v.takeAmong(v.beyond(from), n) }
 
 func (v *vacancies) takeAmong(servers []int, n int) (taken []int) {
@@ -121,11 +121,18 @@ func (v *vacancies) takeAmong(servers []int, n int) (taken []int) {
 		isBest := func(s int) bool { return s == best }
 		taken, servers, v.free = append(taken, best), slices.DeleteFunc(servers, isBest), slices.DeleteFunc(v.free, isBest)
 		v.expose(best, arrivalExposure)
+		isBeside := func(s int) bool { return v.servers[s].Machine == v.servers[best].Machine }
+		if apart := slices.DeleteFunc(slices.Clone(servers), isBeside); len(apart) >= n-len(taken) {
+			servers = apart
+		}
 	}
 	return taken
 }
 
-func (v *vacancies) isDominant(r Range) bool { return 2*r.work() > v.work[r.Server] }
+// isDominant reports whether a range does, or is offered, over half of the work that its server does.
+func (v *vacancies) isDominant(r Range) bool {
+	return 2*max(r.work(), r.Queue.Offered) > v.work[r.Server]
+}
 
 // isHot reports whether a range's own load explains its queue. If other servers carry over twice what it is offered, its server is at fault.
 func (v *vacancies) isHot(r Range) bool {

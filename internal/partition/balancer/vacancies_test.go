@@ -75,3 +75,32 @@ func TestABacklogThatLastsIsAlwaysRelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestAllTheRangesOfASurgeAreSplitAtOnceOntoDifferentMachines(t *testing.T) {
+	surging := func(prefix string) Range {
+		r := Range{Age: time.Hour, Latest: 1000, Queue: Queue{Standing: time.Second / 4, Offered: 5000 * requestBytes, Served: 1000 * requestBytes}}
+		for i := range 400 {
+			r.Samples = append(r.Samples, fmt.Appendf(nil, "%s%03d", prefix, i*37%400))
+		}
+		return r
+	}
+	snapshot := Snapshot{Servers: ringOf(600, 0), Ranges: []Range{surging("a"), surging("b"), {Age: time.Hour, Latest: 200}}}
+	for i := range snapshot.Servers {
+		snapshot.Servers[i].Machine = fmt.Sprint(i % 200)
+		snapshot.Ranges = append(snapshot.Ranges, Range{Server: i, Age: time.Hour, NoMerge: true})
+	}
+	snapshot.Servers[0].LoadHasRisen, snapshot.Servers[0].Queueing = true, true
+	actions := DefaultPolicy().Decide(snapshot).Actions
+	for _, a := range actions {
+		machines := map[int]bool{}
+		for _, p := range a.Parts {
+			machines[p.Server%200] = true
+		}
+		if len(actions) != 2 || a.Kind != Split || len(a.Parts) < 25 || len(machines) != len(a.Parts) {
+			t.Errorf("one of %d actions is of kind %d, with %d parts on %d machines", len(actions), a.Kind, len(a.Parts), len(machines))
+		}
+	}
+	if len(actions) == 0 {
+		t.Error("nothing was done")
+	}
+}

@@ -117,6 +117,7 @@ type world struct {
 
 	blobBytesPerKey int64
 	actions         map[balancer.Kind]int
+	debt            time.Duration
 }
 
 type simulated struct {
@@ -200,6 +201,7 @@ func (w *world) advance(elapsed time.Duration) {
 		}
 		r.lastHalf = half
 	}
+	w.debt = max(0, w.debt-elapsed)
 	plan := w.policy.Decide(w.snapshot())
 	w.apply(plan.Actions)
 	for _, r := range w.ranges {
@@ -208,7 +210,7 @@ func (w *world) advance(elapsed time.Duration) {
 }
 
 func (w *world) snapshot() balancer.Snapshot {
-	snapshot := balancer.Snapshot{Servers: make([]balancer.Server, w.servers), Ranges: make([]balancer.Range, len(w.ranges))}
+	snapshot := balancer.Snapshot{Servers: make([]balancer.Server, w.servers), Ranges: make([]balancer.Range, len(w.ranges)), Debt: w.debt}
 	for i := range snapshot.Servers {
 		snapshot.Servers[i].Capacity = serverCapacity * w.speed(i) * (1 + gaugeNoise*w.random.NormFloat64())
 	}
@@ -240,6 +242,7 @@ func (w *world) apply(actions []balancer.Action) {
 	slices.SortFunc(actions, func(a, b balancer.Action) int { return b.Range - a.Range })
 	for _, a := range actions {
 		w.actions[a.Kind]++
+		w.debt += a.Cost
 		sources := w.ranges[a.Range : a.Range+1]
 		if a.Kind == balancer.Merge {
 			sources = w.ranges[a.Range : a.Range+2]

@@ -62,6 +62,10 @@ func (m *Manager) launch(run []*entry, successors []stream.Successor, predecesso
 		ctx, interrupt := context.WithCancelCause(m.term.Context())
 		r.interrupt, r.lost, r.incarnation, r.assignedAt = interrupt, "", r.owner.incarnation, now
 		r.state, r.since, r.replay = partition.Opening, now, replayProgress{awaitsOrder: true}
+		r.predecessor = partition.Assignment{}
+		if predecessor != nil {
+			r.predecessor = predecessor.Assignment()
+		}
 		r.unlisted, r.isHurried, r.queue, r.usual = false, false, balancer.Queue{}, throughput{}
 		request := partition.OpenRequest{
 			Manager: m.term.Epoch(), ProcessIncarnation: r.incarnation, Range: r.Range, SkipGap: r.skipGap, LeastVersion: m.least, Predecessor: predecessor,
@@ -87,7 +91,12 @@ func (m *Manager) open(ctx context.Context, r *entry, successor stream.Successor
 			return err
 		}
 	}
-	m.locked(func() { r.replay = replayProgress{earned: time.Since(r.since)} })
+	m.locked(func() {
+		r.replay = replayProgress{earned: time.Since(r.since)}
+		if r.madeBy != nil {
+			r.madeBy.durable = time.Now()
+		}
+	})
 	m.routes.publish(staged)
 	_, err := partition.Open.Call(ctx, request.Range.Owner.Peer(m.Endpoint), request)
 	return err
@@ -98,8 +107,8 @@ func (m *Manager) finishOpen(r *entry, err error) {
 	defer m.mu.Unlock()
 	defer m.signalProgress()
 	now := time.Now()
-	owed := r.owedSplit
-	r.interrupt, r.owedSplit = nil, nil
+	owed, madeBy := r.owedSplit, r.madeBy
+	r.interrupt, r.owedSplit, r.madeBy, r.predecessor = nil, nil, nil, partition.Assignment{}
 	if m.term.Context().Err() != nil {
 		return // The owner is not at fault, and the failure detector may already serve the next term.
 	}
@@ -113,6 +122,9 @@ func (m *Manager) finishOpen(r *entry, err error) {
 	}
 	r.enter(partition.Serving, now)
 	r.seenAtBeat = r.owner.beats
+	if madeBy != nil {
+		madeBy.logIfSlow(r.ID, now)
+	}
 	if owed != nil && r.settled() && !m.settings.BalancerOff {
 		r.surgeSplitAt = now
 		m.start(owed)

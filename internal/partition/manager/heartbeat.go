@@ -48,12 +48,12 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 			}
 			r.observe(reported, now)
 			if reported.Samples != nil && (r.meter.Surging() || r.queue.Standing > 0) {
-				m.balanceDue = true
+				m.balanceDue.Notify()
 			}
 			if m.sampler.wantsSamples(r, now) {
 				orders.Sample = append(orders.Sample, r.ID)
 			}
-		} else if m.routes.supersedes(reported.Assignment) && m.streams.IsLatest() {
+		} else if (r == nil || r.predecessor != reported.Assignment) && m.routes.supersedes(reported.Assignment) && m.streams.IsLatest() {
 			orders.Abandon = append(orders.Abandon, reported.Assignment)
 		}
 	}

@@ -192,8 +192,12 @@ func (m *Manager) hurry(r *entry, to *server, reason string, now time.Time) {
 		}
 	}
 	m.streams.Avoid(r.owner.member.ID)
-	m.askToStandBy(r, to, now)
-	m.start(&change{kind: partition.EventMove, reason: reason, urgent: true, hurried: true, sources: []*entry{r}, parts: []part{{to, 1}}})
+	// An owner whose only trouble is its machine's strain goes on serving while the next gets ready.
+	serves := r.owner.strain == health.Starved || reason == reasonStrained && r.queue.Standing == 0
+	if !serves {
+		m.askToStandBy(r, to, now)
+	}
+	m.start(&change{kind: partition.EventMove, reason: reason, urgent: true, hurried: !serves, unflushed: serves, sources: []*entry{r}, parts: []part{{to, 1}}})
 }
 
 // watchYield calls giveUp if a hurried yield runs out of time before ctx ends. Locked takes the manager's lock.

@@ -50,12 +50,15 @@ func (m *Manager) nameSuccessors(now time.Time) {
 	}
 }
 
-func (m *Manager) askToStandBy(r *entry, to *server, now time.Time) {
+// askToStandBy returns a channel that tells whether the server has replayed the log.
+func (m *Manager) askToStandBy(r *entry, to *server, now time.Time) <-chan bool {
 	r.successor = successor{to, r.Assignment(), now.Add(partition.StandbyLife)}
 	request := partition.OpenRequest{Manager: m.term.Epoch(), ProcessIncarnation: to.incarnation, Range: r.Range}
 	request.Range.Owner, request.Range.Epoch = to.member, m.epochAfter(r.Epoch)
+	replayed := make(chan bool, 1)
 	go func() {
-		// A takeover can do without a standby.
-		_, _ = partition.StandBy.CallWithin(m.term.Context(), partition.StandbyLife, request.Range.Owner.Peer(m.Endpoint), request)
+		_, err := partition.StandBy.CallWithin(m.term.Context(), partition.StandbyLife, request.Range.Owner.Peer(m.Endpoint), request)
+		replayed <- err == nil
 	}()
+	return replayed
 }

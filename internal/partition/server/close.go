@@ -90,13 +90,16 @@ func (r *Range) prepareToYield(ctx context.Context, order partition.Order) error
 			return err
 		}
 	}
-	if _, err := r.checkpointNow(ctx); err != nil {
-		return err
+	if !order.NoFlush {
+		if _, err := r.checkpointNow(ctx); err != nil {
+			return err
+		}
 	}
 	if r.yieldFlushes(order) {
 		const partTables = 2 // The last of a flush that is under way, and that of the last flush.
 		r.set.PrepareRelease(r.life.ctx, partTables+int(r.commits.unflushedWrites().logBytes()/r.server.budget.tableBytes))
-	} else {
+	}
+	if !order.Flush {
 		r.set.ExpectSuccessor()
 	}
 	return nil

@@ -9,11 +9,12 @@ import (
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream/client"
+	"strake/internal/wait"
 )
 
 var errNoMemoryToStandBy = errors.New("the memory is needed for ranges that are being served")
 
-// standby is a range that this server may soon be given, because its owner seems to have stopped. It
+// standby is a range that this server may soon be given, because it is to be moved or its owner seems to have stopped. It
 // has the checkpoint restored and the log replayed, so that a takeover has little left to do. It
 // holds no assignment, and nothing can reach it until it is adopted.
 type standby struct {
@@ -26,26 +27,36 @@ type standby struct {
 }
 
 // standBy is partition.StandBy.
-func (s *Server) standBy(_ context.Context, request partition.OpenRequest) (rpc.None, error) {
+func (s *Server) standBy(ctx context.Context, request partition.OpenRequest) (rpc.None, error) {
 	if err := s.checkManager(request.Manager); err != nil {
 		return rpc.None{}, err
 	}
 	if s.isOverloaded() {
 		return rpc.None{}, rpc.Errorf(rpc.Busy, "%s has no processor to spare", s.config.Self.ID)
 	}
-	assignment := request.Range.Assignment()
+	if b := s.standbyFor(request.Range); b != nil {
+		if wait.Within(ctx, b.stopped, partition.StandbyLife); !wait.Closed(b.stopped) || b.preview == nil {
+			return rpc.None{}, rpc.Errorf(rpc.Unavailable, "%s has not replayed the log of range %d", s.config.Self.ID, request.Range.ID)
+		}
+	}
+	return rpc.None{}, nil
+}
+
+// standbyFor starts a standby, unless there is one. It returns nil if the assignment has been opened.
+func (s *Server) standbyFor(assigned partition.Range) *standby {
+	assignment := assigned.Assignment()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if assignment.Epoch <= s.opened[assignment.Range] || s.standbys[assignment] != nil {
-		return rpc.None{}, nil
+		return s.standbys[assignment]
 	}
-	b := &standby{r: newRange(s, request.Range), stopped: make(chan struct{})}
+	b := &standby{r: newRange(s, assigned), stopped: make(chan struct{})}
 	var ctx context.Context
 	ctx, b.stop = context.WithCancel(b.r.life.ctx)
 	s.standbys[assignment] = b
 	go b.run(ctx)
 	time.AfterFunc(partition.StandbyLife, func() { s.dismiss(b) })
-	return rpc.None{}, nil
+	return b
 }
 
 // dismiss frees a standby, unless it has been adopted.

@@ -110,7 +110,10 @@ func (c *Client) Succeed(ctx context.Context, owner stream.Owner, state stream.S
 		closed = append(closed, e)
 	}
 	s := c.newSet(ctx, owner)
-	state.Extents, s.seals, s.drops = closed, last.Seal, last.Drop
+	state.Extents, state.ReadersKnown, s.seals, s.drops = closed, last.KeepsAll, last.Seal, last.Drop
+	for _, kept := range last.Keep { // The manager has not had these.
+		s.keptUntil[kept.Extent] = c.uptime() + kept.For
+	}
 	s.begin(state)
 	s.commitWanted.Notify()
 	return s
