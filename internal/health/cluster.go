@@ -241,6 +241,9 @@ func (n *node) status(now time.Time) Status {
 		Failures: n.failures, Overdue: n.overdue, ReachableByPeers: n.isReachableByPeers(now),
 		PartiallyPartitioned: n.partiallyPartitioned && n.isReporting(now), Strain: n.strain,
 	}
+	if n.machine != nil {
+		status.Stolen = n.machine.stolen
+	}
 	if n.strain != Unstrained && n.state == Healthy {
 		status.Seen, status.Left, status.Failures = n.machine.seen, n.machine.Left, n.machine.Failures
 	}

@@ -17,6 +17,9 @@ const (
 
 	firstMachineProbation = time.Minute
 
+	// A smaller loss only makes a machine a worse choice, if that is usually harmlessLoss more than the median machine's.
+	harmlessLoss, usualWeight = 0.03, 1.0 / 120
+
 	// At most one machine in strainedOneIn counts, since the others take on its work. Enough racks for a write always remain.
 	strainedOneIn, minSoundRacks = 5, 3
 
@@ -52,13 +55,15 @@ type machineRecord struct {
 
 type machine struct {
 	machineRecord
-	seen    string
-	soundAt time.Time // When its last probation ended.
+	seen      string
+	usualLoss float64   // Over about half a minute.
+	soundAt   time.Time // When its last probation ended.
 
 	// These are as of the last interval.
 	nodes         []*node
 	lost          float64
 	servesClients bool
+	stolen        float64 // See Status.Stolen.
 	strain        Strain
 	unready       bool // Its front-ends are to fail their readiness checks.
 }
@@ -79,13 +84,15 @@ func (c *cluster) machineOf(addr string, remembered machineRecord, now time.Time
 // judgeMachines follows each interval.
 func (c *cluster) judgeMachines(now time.Time) {
 	machines := c.gatherMachines(now)
-	losses := make([]float64, len(machines))
+	losses, usualLosses := make([]float64, len(machines)), make([]float64, len(machines))
 	for i, m := range machines {
-		losses[i] = m.lost
+		m.usualLoss += usualWeight * (m.lost - m.usualLoss)
+		losses[i], usualLosses[i] = m.lost, m.usualLoss
 	}
-	typical := lowerMedian(losses)
+	typical, usual := lowerMedian(losses), lowerMedian(usualLosses)
 	for _, m := range machines {
 		m.advance(typical, now)
+		m.stolen = max(0, m.usualLoss-usual-harmlessLoss)
 	}
 	slices.SortStableFunc(machines, func(a, b *machine) int { return cmp.Compare(b.rank(), a.rank()) })
 

@@ -10,7 +10,7 @@
 // Invariants:
 //  1. A plan names each range at most once, and never one that is Busy.
 //  2. Split points are boundaries, in order, strictly inside their range.
-//  3. A move leaves both of its servers lighter than the heavier one was.
+//  3. A move for a server's share leaves both of its servers lighter than the heavier one was.
 //  4. In a quiet cluster load causes neither splits nor moves, unless requests queue.
 //  5. A server that is Barred gets no keys that it did not have.
 package balancer
@@ -42,11 +42,12 @@ type Server struct {
 	Barred     bool    // It may be relieved of ranges, but is given none.
 	Overloaded bool    // It has lately failed to keep up, and so may report less than is asked of it.
 
-	Machine      string // Servers that have the same share their processors and their link.
-	Queueing     bool   // Requests stand in a queue there.
-	Exhausted    bool   // It has no processor time to spare.
-	Expecting    bool   // A change that is under way will give it a range.
-	LoadHasRisen bool   // It is asked for clearly more than it was before requests began to queue.
+	Stolen       float64 // How much more of its time its machine usually loses to its host than the median one does.
+	Machine      string  // Servers that have the same share their processors and their link.
+	Queueing     bool    // Requests stand in a queue there.
+	Exhausted    bool    // It has no processor time to spare.
+	Expecting    bool    // A change that is under way will give it a range.
+	LoadHasRisen bool    // It is asked for clearly more than it was before requests began to queue.
 
 	ServesClients bool  // Its node is a front-end too.
 	Replicas      []int // The other servers whose nodes hold its logs.
@@ -158,7 +159,7 @@ type Policy struct {
 // DefaultPolicy is the one that did best in simulation.
 func DefaultPolicy() Policy {
 	return Policy{
-		Fill: 0.25, MinServers: 10, MinFraction: 0.25, MinShare: Demand{Requests: 500, Load: 0.05},
+		Fill: 0.25, MinServers: 10, MinFraction: 0.125, MinShare: Demand{Requests: 500, Load: 0.05},
 		SplitAbove: 0.5, PartLoad: 0.25, MaxParts: 48, MergeBelow: 0.15, Overloaded: 1.12, Underused: 0.7, Inertia: 0.12,
 	}
 }
@@ -184,6 +185,7 @@ func (p Policy) Decide(snapshot Snapshot) Plan {
 		plan.SampleAbove = d.demandOf(p.SplitAbove)
 		d.splitByLoad()
 		d.moveByLoad()
+		d.gather()
 	}
 	d.splitBySize()
 	// A load that keeps moving is always ebbing where it was. A full cluster lets it leave twice as many ranges behind.

@@ -26,6 +26,10 @@ const (
 // very reason, and would otherwise look like the best place for more.
 const overloadedCost = 1
 
+// stolenCost is added for each part of its time that a server's machine loses. Its requests wait for the host
+// long before it counts as strained, and it is the likeliest to become so.
+const stolenCost = 2
+
 // trivialLoad is in shares. A server that has lately had more is in use. A range with less
 // gains nothing from company, and is placed so as to spread the data.
 const trivialLoad = 0.03
@@ -46,6 +50,7 @@ type scale struct {
 	ebbing  bool
 	sparse  bool // The load does not need every server.
 	total   Demand
+	needed  float64   // So many servers.
 	share   Demand    // What a weight of 1 stands for.
 	weights []float64 // By range.
 
@@ -73,7 +78,7 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 	s := &scale{
 		ranges: snapshot.Ranges, servers: snapshot.Servers,
 		quiet: needed < 1, ebbing: latest+trivialRequests < ebbFraction*total.Requests, sparse: needed < float64(count),
-		total:   total,
+		total: total, needed: needed,
 		share:   p.share(total, min(needed, float64(count)), snapshot.Ranges),
 		weights: make([]float64, len(snapshot.Ranges)), provenWork: provenIn(snapshot).work, machinePeaks: newMachineTotals(snapshot.Servers),
 		speeds: make([]float64, count), loads: make([]float64, count), peaks: make([]float64, count), crowds: make([]float64, count),
@@ -83,6 +88,7 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 		if server.Overloaded {
 			s.crowds[i] = overloadedCost
 		}
+		s.crowds[i] += stolenCost * server.Stolen
 	}
 	for i := range snapshot.Ranges {
 		s.weigh(i)

@@ -230,7 +230,21 @@ func TestASurgeOnSixHundredUnevenServersMakesFewChanges(t *testing.T) {
 		}
 		w.run(5 * time.Second)
 	}
-	if t.Log(w.actions); w.actionCount() > 200 || w.imbalance() > balanced {
+	if t.Log(w.actions, w.gathered); w.actionCount()+w.gathered > 200 || w.imbalance() > balanced {
 		t.Errorf("%v, and the busiest server has %.2f shares", w.actions, w.imbalance())
+	}
+}
+
+func TestLoadThatLiesOnEveryServerIsGatheredAndThenRests(t *testing.T) {
+	t.Parallel()
+	w := size{600, 1200, 0, peakRate}.world(t, balancer.DefaultPolicy(), 1)
+	w.run(time.Minute)
+	before := w.busiestShare()
+	unbalanced, _ := w.run(20 * time.Minute)
+	gathered := w.gathered
+	w.run(5 * time.Minute)
+	t.Logf("the busiest servers went from %.2f of the requests to %.2f in %d moves, and %d followed", before, w.busiestShare(), gathered, w.gathered-gathered)
+	if w.busiestShare() < 0.9 || unbalanced > 0 || w.gathered-gathered > gathered/10 {
+		t.Errorf("it was last unbalanced after %v", unbalanced)
 	}
 }

@@ -13,7 +13,8 @@ const roomBelow = 0.5
 const (
 	ownerExposure    = 16 // It is up to twice this for the server that does the most.
 	frontendExposure = 4
-	arrivalExposure  = 1 // The parts of one surge had better delay each other than anybody else.
+	stolenExposure   = 160 // For all of its time, if its machine's host took that.
+	arrivalExposure  = 1   // The parts of one surge had better delay each other than anybody else.
 
 	replicaWeight = 0.5
 	machineWeight = 0.75 // Of what the other nodes of the same machine are exposed to.
@@ -82,7 +83,7 @@ func (v *vacancies) addExposure(server int, weight float64) {
 }
 
 func (v *vacancies) exposureAt(server int) float64 {
-	return v.exposure[server] + machineWeight*v.machineExposure.beside(server, v.exposure[server])
+	return v.exposure[server] + stolenExposure*v.servers[server].Stolen + machineWeight*v.machineExposure.beside(server, v.exposure[server])
 }
 
 // harm is how much other work a busy range would delay at a server.

@@ -104,3 +104,12 @@ func TestAllTheRangesOfASurgeAreSplitAtOnceOntoDifferentMachines(t *testing.T) {
 		t.Error("nothing was done")
 	}
 }
+
+func TestRangesAvoidAMachineThatUsuallyLosesMoreTimeThanOthers(t *testing.T) {
+	snapshot := Snapshot{Servers: ringOf(20, 0), Ranges: []Range{{Latest: 1000, Demand: Demand{1000, 0.03}, Age: time.Hour}}}
+	heir, part := Rehome(snapshot, []int{0})[0], Room(snapshot, 0, 1)[0]
+	snapshot.Servers[heir].Stolen, snapshot.Servers[part].Stolen = 0.05, 0.05
+	if Rehome(snapshot, []int{0})[0] == heir || Room(snapshot, 0, 1)[0] == part {
+		t.Error("it is still the first choice")
+	}
+}

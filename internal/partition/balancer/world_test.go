@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,7 @@ type world struct {
 
 	blobBytesPerKey int64
 	actions         map[balancer.Kind]int
+	gathered        int // These moves go on under steady load, for a while, and are not among the actions.
 	debt            time.Duration
 }
 
@@ -216,7 +218,7 @@ func (w *world) snapshot() balancer.Snapshot {
 	}
 	for i, r := range w.ranges {
 		snapshot.Ranges[i] = balancer.Range{
-			Bounds: r.bounds, Server: r.server, Busy: r.age <= step, Age: r.age - step,
+			Bounds: r.bounds, Server: r.server, Busy: r.age <= step, Age: r.age - step, SinceQueue: time.Hour,
 			Demand: r.meter.Demand(), Surging: r.meter.Surging(), Latest: r.lastHalf.Requests, Peak: r.meter.Peak(), RecentPeak: r.meter.RecentPeak(),
 			BlobBytes: int64(r.end-r.first) * w.blobBytesPerKey,
 		}
@@ -241,7 +243,11 @@ func (w *world) sample(r *simulated) [][]byte {
 func (w *world) apply(actions []balancer.Action) {
 	slices.SortFunc(actions, func(a, b balancer.Action) int { return b.Range - a.Range })
 	for _, a := range actions {
-		w.actions[a.Kind]++
+		if strings.Contains(a.Reason, "fewer servers") {
+			w.gathered++
+		} else {
+			w.actions[a.Kind]++
+		}
 		w.debt += a.Cost
 		sources := w.ranges[a.Range : a.Range+1]
 		if a.Kind == balancer.Merge {
@@ -284,7 +290,7 @@ func (w *world) speed(server int) float64 { return cmp.Or(w.speeds[server], 1) }
 func (w *world) needed() float64 {
 	const leastServers, leastRequests, fill = 10, 500, 0.25
 	total := w.traffic.below(keyCount).Times(w.rate)
-	forFailures := min(max(leastServers, float64(w.servers)/4), total.Requests/leastRequests)
+	forFailures := min(max(leastServers, float64(w.servers)/8), total.Requests/leastRequests)
 	return min(float64(w.servers), max(1, forFailures, total.Load/(fill*serverCapacity)))
 }
 
@@ -335,4 +341,17 @@ func (w *world) run(duration time.Duration) (balancedAfter time.Duration, action
 
 func (w *world) actionCount() int {
 	return w.actions[balancer.Split] + w.actions[balancer.Merge] + w.actions[balancer.Move]
+}
+
+// busiestShare is the part of the requests that the busiest servers have, if there are half as many again as are needed.
+func (w *world) busiestShare() (share float64) {
+	requests := make([]float64, w.servers)
+	for _, r := range w.ranges {
+		requests[r.server] += r.mix.Requests
+	}
+	slices.Sort(requests)
+	for _, part := range requests[w.servers-int(1.5*w.needed()):] {
+		share += part
+	}
+	return share
 }

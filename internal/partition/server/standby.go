@@ -35,7 +35,7 @@ func (s *Server) standBy(ctx context.Context, request partition.OpenRequest) (rp
 		return rpc.None{}, rpc.Errorf(rpc.Busy, "%s has no processor to spare", s.config.Self.ID)
 	}
 	if b := s.standbyFor(request.Range); b != nil {
-		if wait.Within(ctx, b.stopped, partition.StandbyLife); !wait.Closed(b.stopped) || b.preview == nil {
+		if _, stopped := wait.Within(ctx, b.stopped, partition.StandbyLife); !stopped || b.preview == nil {
 			return rpc.None{}, rpc.Errorf(rpc.Unavailable, "%s has not replayed the log of range %d", s.config.Self.ID, request.Range.ID)
 		}
 	}
