@@ -51,6 +51,16 @@ In the lab, one run each of `-scenarios calm -shape nodes=18,per-machine=3,workl
 
 The machine was strained 1.1 s into the theft, just before its nodes were found limping. So for a theft this heavy the measurement gains no time. The p99 did not recover in either run, since the generator did not yet heed `/readyz`, and sent a sixth of its requests through that machine.
 
+## On ten real machines
+
+One run of the whole timetable, at 7,500 requests/s, met hosts that took a quarter of the time of half the machines, so it was void. It had no needless failover, a gap of 1.2 s and 69 changes, of which 14 were the faults' failovers.
+
+It showed a flaw at the cap. A machine that had lost 41% gave up its place to one that lost 64%. Being empty, it then got six of that one's ranges and all nine of a stalled owner's, and 47 s later the two changed places again.
+A machine that is on probation but beyond the cap now counts as busier by twice its worst recent loss, so it is the last choice.
+
+Two more changes are from reasoning. A silence on such a machine must last half a second longer to be believed, since a host's pauses can pass 300 ms and its idle ranges would fail over.
+And a starved owner that does not answer the order to get ready within a second has its range stopped, as any slow owner does, where it would have been asked again for ever.
+
 ## Changed tests
 
 `TestASlowServerLosesItsRangesAndGetsNoneBack` wanted a recovered server to have a range again within a minute. It now wants none for 59 s, and one within 10 s more.

@@ -93,6 +93,9 @@ func (c *cluster) judgeMachines(now time.Time) {
 	for _, m := range machines {
 		m.advance(typical, now)
 		m.stolen = max(0, m.usualLoss-usual-harmlessLoss)
+		if m.Left > 0 { // It may be past the cap, and look sound for having been emptied.
+			m.stolen = max(m.stolen, m.Severity)
+		}
 	}
 	slices.SortStableFunc(machines, func(a, b *machine) int { return cmp.Compare(b.rank(), a.rank()) })
 

@@ -72,6 +72,16 @@ func TestWhichMachinesAreStrained(t *testing.T) {
 	}
 }
 
+func TestAMachineBeyondTheCapIsStillTheLastChoice(t *testing.T) {
+	f := newFleet(5, 5, .4, 0, 0, 0, 0)
+	f.run(time.Second)
+	f.lost[0], f.lost[1] = 0, .7
+	f.run(10 * time.Second)
+	if status := f.nodes["m0:1"].status(f.now); status.Strain != Unstrained || status.Stolen < starvedAbove {
+		t.Errorf("the first machine has %+v", status)
+	}
+}
+
 func TestAStrainedMachineIsRememberedForLongerEachTime(t *testing.T) {
 	f := newFleet(5, 5, 0, 0, 0, 0, 0)
 	for _, want := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {

@@ -77,7 +77,8 @@ func (c *cluster) isPremature(fault State, subject *node, now time.Time) bool {
 	}
 	// A surge may also flood a node that was idle until then, with handshakes or as a replica.
 	inSurge := now.Sub(c.saturatedAt) < maxSilence
-	return now.Sub(subject.silentSince) < disputedSilence && (inSurge || subject.state == FailSlow || c.isSilenceDisputed(subject))
+	pauses := subject.state == FailSlow || subject.machine != nil && subject.machine.Left > 0
+	return now.Sub(subject.silentSince) < disputedSilence && (inSurge || pauses || c.isSilenceDisputed(subject))
 }
 
 // isWithinJitter reports whether many nodes in other racks have lately been about as slow as the subject is.

@@ -192,8 +192,8 @@ func (m *Manager) hurry(r *entry, to *server, reason string, now time.Time) {
 		}
 	}
 	m.streams.Avoid(r.owner.member.ID)
-	// An owner whose only trouble is its machine's strain goes on serving while the next gets ready.
-	serves := r.owner.strain == health.Starved || reason == reasonStrained && r.queue.Standing == 0
+	// An owner whose only trouble is its machine's strain goes on serving while the next gets ready, unless that has just failed.
+	serves := (r.owner.strain == health.Starved || reason == reasonStrained && r.queue.Standing == 0) && !now.Before(r.restUntil)
 	if !serves {
 		m.askToStandBy(r, to, now)
 	}

@@ -65,6 +65,14 @@ func TestAMachineWhoseProcessorsAreStolenLosesItsBusyRangesAndGetsNone(t *testin
 	})
 }
 
+func TestARangeLeavesAStarvedOwnerThatDoesNotGetReady(t *testing.T) {
+	onMachines(t, func(c *cluster) {
+		c.delayStep("checkpoint", time.Minute)
+		c.with(func() { c.stolenFrom = "m0" })
+		c.eventually(3*time.Second, "its busy ranges have left", func() bool { return !c.hasBusyRanges("m0") })
+	})
+}
+
 func TestALimpingNodesNeighboursLoseTheirRangesAndGetNone(t *testing.T) {
 	onMachines(t, func(c *cluster) {
 		c.slow("m0:0")
