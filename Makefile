@@ -1,6 +1,6 @@
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: build run lint quick check check-packages test repeat test-slow test-root test-open-bugs test-open-bugs-long conformance models simulate mutations browser scale lab fleet reference bench release
+.PHONY: build run lint quick check check-packages test repeat test-slow test-root test-open-bugs test-open-bugs-long test-kubernetes test-proxies conformance models simulate mutations browser scale lab fleet reference bench release
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -53,6 +53,12 @@ test-open-bugs: ## Run the quick scripts that show open bugs. They need root and
 test-open-bugs-long: build ## Run the other scripts of open bugs, which take minutes or gigabytes.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags scripts -count=1 -timeout 0 -v -run TestOpenBugs ./test/known -parallel 1 -long
 
+test-kubernetes: build ## Install the Helm chart on a real control plane, and run its pods as processes. It needs root; test/kubernetes/run.py lists the programs.
+	python3 test/kubernetes/run.py bin/strake
+
+test-proxies: ## Put the configurations for HAProxy and nginx in front of a cluster. It needs both programs.
+	go test -tags scripts -count=1 ./test/proxies
+
 models: ## Search the largest worlds of the models of reads and deadlines. Each takes up to 3 GiB.
 	go test -count=1 -timeout 0 -v -parallel 4 ./test/model/confirm -full
 
@@ -89,6 +95,7 @@ conformance: build ## Install and run other people's clients and test suites; SU
 ARCHES  ?= $(shell go env GOHOSTARCH)
 VERSION := $(shell sed -n 's/^const version = "\(.*\)"$$/\1/p' internal/node/version.go)
 ENGINE  ?= $(if $(shell command -v podman),podman,$(if $(shell command -v docker),docker,none))
+ROOTS   ?= $(firstword $(wildcard /etc/ssl/certs/ca-certificates.crt /etc/pki/tls/certs/ca-bundle.crt /etc/ssl/cert.pem))
 NFPM    := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 release: ## Leave an archive, a Debian package, a container image and their checksums in dist/. ARCHES='amd64 arm64' builds for other machines too.
@@ -104,6 +111,7 @@ release-%:
 	ARCH=$* VERSION=$(VERSION) $(NFPM) package --config deploy/nfpm.yaml --packager deb --target dist/strake_$(VERSION)_$*.deb
 ifneq ($(ENGINE),none)
 	mkdir -p dist/linux_$*/data
+	cp $(ROOTS) dist/linux_$*/roots.pem
 	$(ENGINE) build --platform linux/$* --file deploy/Containerfile --tag localhost/strake:$(VERSION)-$* dist/linux_$*
 	$(ENGINE) save --output dist/strake_$(VERSION)_image_$*.tar localhost/strake:$(VERSION)-$*
 endif

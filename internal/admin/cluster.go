@@ -66,6 +66,9 @@ type Cluster struct {
 	// Encrypted means that the cluster was laid out with a master key. The coordinators alone know whether it has been given one since.
 	Encrypted bool `json:"encrypted,omitempty"`
 
+	// Kubernetes means that the Helm chart lays the cluster out. Its nodes share one certificate.
+	Kubernetes bool `json:"kubernetes,omitempty"`
+
 	ID           string                 `json:"cluster_id"`
 	Move         string                 `json:"move,omitempty"` // Drawn when a local cluster is given other ports.
 	Coordinators coordinator.Membership `json:"coordinators"`

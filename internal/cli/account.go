@@ -105,21 +105,28 @@ func (u accountUsage) String() string {
 	return holds + "\t" + quota + "\t" + writes
 }
 
-func setQuota(cmd *cobra.Command, a accounts, args []string) error {
-	var quota node.Bytes
-	if args[1] != "default" {
-		if err := quota.Set(args[1]); err != nil {
-			return err
-		}
-		if quota == 0 {
-			return errors.New("a quota must be above zero, or default")
-		}
-	}
+// parseQuota gives zero for the default.
+func parseQuota(text string) (int64, error) {
 	const leastBareBytes = 1 << 20 // Below this, a number alone is likelier to have lost its unit.
-	if quota < leastBareBytes && !strings.ContainsFunc(args[1], unicode.IsLetter) {
-		return fmt.Errorf("%s needs a unit, as in %[1]sGiB", args[1])
+	var quota node.Bytes
+	if text == "default" {
+		return 0, nil
+	} else if err := quota.Set(text); err != nil {
+		return 0, err
+	} else if quota == 0 {
+		return 0, errors.New("a quota must be above zero, or default")
+	} else if quota < leastBareBytes && !strings.ContainsFunc(text, unicode.IsLetter) {
+		return 0, fmt.Errorf("%s needs a unit, as in %[1]sGiB", text)
 	}
-	changed, err := a.SetQuota(cmd.Context(), args[0], int64(quota))
+	return int64(quota), nil
+}
+
+func setQuota(cmd *cobra.Command, a accounts, args []string) error {
+	quota, err := parseQuota(args[1])
+	if err != nil {
+		return err
+	}
+	changed, err := a.SetQuota(cmd.Context(), args[0], quota)
 	if err != nil {
 		return err
 	}

@@ -152,6 +152,16 @@ func recordKeys(cluster *admin.Cluster, rotated account.Account, slot int) error
 	})
 }
 
+// recordKeyIfNew finishes a replaceKey of the cluster's own account that was interrupted.
+func recordKeyIfNew(cluster *admin.Cluster, slot int, key []byte) error {
+	keys, encoded := []string{cluster.Key, cluster.SecondKey}, base64.StdEncoding.EncodeToString(key)
+	if keys[slot] == encoded {
+		return nil
+	}
+	keys[slot] = encoded
+	return local.Update(cluster, func() error { cluster.SetKeys(keys[0], keys[1]); return nil })
+}
+
 type keyReport struct {
 	Name             string    `json:"name"`
 	Value            string    `json:"value"`

@@ -55,8 +55,8 @@ func rootCommand() *cobra.Command {
 	root.SetVersionTemplate("strake {{.Version}}\n")
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
-		upCommand(), demoCommand(), initCommand(), nodeCommand(), statusCommand(), traceCommand(), locateCommand(), verifyCommand(),
-		rangeCommand(), balancerCommand(), erasureCommand(), encryptionCommand(), clockCommand(), accountCommand(), siteCommand(), issuerCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
+		upCommand(), demoCommand(), initCommand(), kubernetesCommand(), nodeCommand(), statusCommand(), traceCommand(), locateCommand(), verifyCommand(),
+		rangeCommand(), balancerCommand(), erasureCommand(), encryptionCommand(), clockCommand(), accountCommand(), applyCommand(), siteCommand(), issuerCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
 		backupCommand(), importCommand(), upgradeCommand(), benchCommand(), chaosCommand(), versionCommand(),
 	)
 	return checkFlags(root, numberChecks)

@@ -25,16 +25,23 @@ func grantCommand() *cobra.Command {
 	var delegateFor period
 	grant := func(g account.Registry, ctx context.Context, name string, a access.Assignment) (account.Account, error) {
 		a.DelegateFor = time.Duration(delegateFor)
-		if a.DelegateFor > 0 && a.Role&access.BlobReaders == 0 {
-			return account.Account{}, errors.New("--delegate-for goes only with a role that can read blobs, since no signature has another")
-		} else if a.DelegateFor > auth.MaxDelegationLife {
-			return account.Account{}, errors.New("--delegate-for can be at most 7d, since no user delegation key lasts longer")
+		if err := checkDelegation(a, "--delegate-for"); err != nil {
+			return account.Account{}, err
 		}
 		return g.Grant(ctx, name, a)
 	}
 	cmd := onAssignment("grant", "Give a role to a token's oid or sub, or to one of its groups", grant)
 	cmd.Flags().Var(&delegateFor, "delegate-for", "for a group: how long its members' user delegation keys keep the role after their tokens have expired, such as 7d")
 	return cmd
+}
+
+func checkDelegation(a access.Assignment, setting string) error {
+	if a.DelegateFor > 0 && a.Role&access.BlobReaders == 0 {
+		return fmt.Errorf("%s goes only with a role that can read blobs, since no signature has another", setting)
+	} else if a.DelegateFor > auth.MaxDelegationLife {
+		return fmt.Errorf("%s can be at most 7d, since no user delegation key lasts longer", setting)
+	}
+	return nil
 }
 
 func revokeCommand() *cobra.Command {
@@ -60,14 +67,20 @@ func onAssignment(verb, short string, change func(account.Registry, context.Cont
 }
 
 func parseAssignment(holder, role string) (a access.Assignment, err error) {
+	if a, err = parseHolder(holder); err == nil {
+		a.Role, err = access.ParseRole(role)
+	}
+	return a, err
+}
+
+func parseHolder(holder string) (a access.Assignment, err error) {
 	const maxSubjectBytes = 255 // As OpenID Connect has it.
 	a.Issuer, a.Subject, _ = strings.Cut(holder, "/")
 	hidden := strings.ContainsFunc(a.Subject, func(c rune) bool { return !unicode.IsPrint(c) || c == unicode.ReplacementChar })
 	if a.Subject == "" || len(a.Subject) > maxSubjectBytes || hidden || a.Subject != strings.TrimSpace(a.Subject) {
 		return a, fmt.Errorf("%q is not an issuer's name, a slash, and a subject of up to %d printable bytes with no space around it", holder, maxSubjectBytes)
 	}
-	a.Role, err = access.ParseRole(role)
-	return a, err
+	return a, nil
 }
 
 // checkScope refuses a name that nothing in the role's service could have.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 
@@ -36,10 +37,9 @@ func addIssuerCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("getting the issuer's keys: %w", err)
 		}
-		if err := a.Trust(cmd.Context(), issuer); err != nil {
+		if err := a.trust(cmd.Context(), issuer); err != nil {
 			return err
 		}
-		account.Spread(cmd.Context(), frontendsOf(a.client)) // They drop any keys that have been replaced.
 		return listIssuers(cmd, a, nil)
 	})
 	cmd.Long = cmd.Short + `.
@@ -53,6 +53,14 @@ to replace the keys, add the issuer again.`
 	flags.StringVar(&keysFile, "jwks-file", "", "a `file` with its keys, as a JSON Web Key Set")
 	_ = cmd.MarkFlagRequired("url") // It fails only for a flag that does not exist.
 	return cmd
+}
+
+func (a accounts) trust(ctx context.Context, issuer oidc.Issuer) error {
+	err := a.Trust(ctx, issuer)
+	if err == nil {
+		account.Spread(ctx, frontendsOf(a.client)) // They drop any keys that have been replaced.
+	}
+	return err
 }
 
 func readKeys(path string) (string, error) {

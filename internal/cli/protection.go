@@ -63,10 +63,11 @@ func expireCommand() *cobra.Command {
 		if cmd.Flags().Changed("rows-after") {
 			return a.expireRows(cmd, args[0], args[1], time.Duration(rowAge))
 		}
-		rule.Container, rule.Prefix, _ = strings.Cut(args[1], "/")
-		if rest.CheckName(rule.Container) != nil && !slices.Contains([]string{"$root", "$web"}, rule.Container) {
-			return fmt.Errorf("%q is not the name of a container", rule.Container)
+		within, err := parseRulePrefix(args[1])
+		if err != nil {
+			return err
 		}
+		rule.Container, rule.Prefix = within.Container, within.Prefix
 		if hasAge := rule.BlobAge+rule.VersionAge > 0; hasAge == remove {
 			return errors.New("give --blobs-after, --versions-after or both, or else --remove; for a table, give --rows-after")
 		}
@@ -95,6 +96,15 @@ A table and a container can share a name, so only --rows-after ever means a tabl
 		cmd.MarkFlagsMutuallyExclusive("rows-after", forBlobs)
 	}
 	return cmd
+}
+
+// parseRulePrefix takes CONTAINER[/PREFIX].
+func parseRulePrefix(text string) (rule blob.Rule, err error) {
+	rule.Container, rule.Prefix, _ = strings.Cut(text, "/")
+	if rest.CheckName(rule.Container) != nil && !slices.Contains([]string{"$root", "$web"}, rule.Container) {
+		err = fmt.Errorf("%q is not the name of a container", rule.Container)
+	}
+	return rule, err
 }
 
 func (a accounts) expireRows(cmd *cobra.Command, owner, table string, age time.Duration) error {

@@ -32,7 +32,7 @@ func subscribeCommand() *cobra.Command {
 	cmd := onAccounts("subscribe NAME RULE", "Announce created and deleted blobs to a queue or a webhook, in Event Grid's schema", func(cmd *cobra.Command, a accounts, args []string) error {
 		s.Name = args[1]
 		s.Container, s.Prefix, _ = strings.Cut(from, "/")
-		if err := checkSubscription(s); err != nil {
+		if err := checkSubscription(s, "--"); err != nil {
 			return err
 		}
 		endpoint, _, err := a.prepareEvents(cmd, args[0])
@@ -67,7 +67,8 @@ func addEndpointFlag(cmd *cobra.Command) {
 	cmd.Flags().String(blobEndpointFlag, "", "the `URL` that starts each blob's in all the account's events; at first, the first front-end's")
 }
 
-func checkSubscription(s account.Subscription) error {
+// checkSubscription takes what precedes the name of a setting in its errors.
+func checkSubscription(s account.Subscription, dashes string) error {
 	switch {
 	case rest.CheckName(s.DeadLetterQueue()) != nil:
 		return fmt.Errorf("a subscription's name is up to 52 lower-case letters, digits and single hyphens, and %q is not", s.Name)
@@ -80,9 +81,9 @@ func checkSubscription(s account.Subscription) error {
 	case s.Queue != "" && rest.CheckName(s.Queue) != nil:
 		return fmt.Errorf("%q is not the name of a queue", s.Queue)
 	case s.Queue == "" && !isWebURL(s.Webhook):
-		return errors.New("give --queue a name, or --webhook an http or https URL")
+		return fmt.Errorf("give %[1]squeue a name, or %[1]swebhook an http or https URL", dashes)
 	case s.Batch < 1 || s.Batch > maxWebhookBatch:
-		return fmt.Errorf("--batch must be between 1 and %d", maxWebhookBatch)
+		return fmt.Errorf("%sbatch must be between 1 and %d", dashes, maxWebhookBatch)
 	}
 	return nil
 }
@@ -110,12 +111,17 @@ func (a accounts) prepareEvents(cmd *cobra.Command, name string) (endpoint strin
 	if err != nil {
 		return "", found.Events, err
 	}
-	given := cmd.Flag(blobEndpointFlag).Value.String()
-	endpoint = cmp.Or(given, found.Events.Endpoint, a.cluster.BlobEndpoint(name))
+	endpoint, err = a.blobEndpoint(found, cmd.Flag(blobEndpointFlag).Value.String(), "--"+blobEndpointFlag)
+	return endpoint, found.Events, err
+}
+
+// blobEndpoint is the one that an account's events are to name. Wanted may be empty.
+func (a accounts) blobEndpoint(of account.Account, wanted, setting string) (endpoint string, err error) {
+	endpoint = cmp.Or(wanted, of.Events.Endpoint, a.cluster.BlobEndpoint(of.Name))
 	if !isWebURL(endpoint) || strings.ContainsAny(endpoint, "?#") {
-		err = fmt.Errorf("give --%s an http or https URL without a query", blobEndpointFlag)
+		err = fmt.Errorf("give %s an http or https URL without a query", setting)
 	}
-	return strings.TrimSuffix(endpoint, "/"), found.Events, err
+	return strings.TrimSuffix(endpoint, "/"), err
 }
 
 func unsubscribe(cmd *cobra.Command, a accounts, args []string) error {

@@ -123,7 +123,7 @@ func (p *plan) open(a Access, earlier *admin.Cluster) error {
 	p.domain = cmp.Or(p.domain, DefaultDomain)
 	authority, err := loadAuthority(p.dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		authority, err = p.newAuthority(FirmsAuthority{})
+		authority, err = p.newAuthority(FirmsAuthority{}, nil)
 	}
 	if err != nil {
 		return err

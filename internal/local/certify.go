@@ -62,12 +62,8 @@ func (f FirmsAuthority) load(hosts ...string) (pair certs.Pair, err error) {
 }
 
 // newAuthority makes the cluster's certificate authorities, and stores them. A firm's is the only one, since it may be allowed none below it.
-func (p *plan) newAuthority(firms FirmsAuthority) (authorities, error) {
+func (p *plan) newAuthority(firms FirmsAuthority, hosts []string) (authorities, error) {
 	if firms != (FirmsAuthority{}) {
-		var hosts []string
-		for _, config := range p.nodes {
-			hosts = append(hosts, hostsOf(config, p.domain)...)
-		}
 		pair, err := firms.load(hosts...)
 		if err == nil {
 			err = writeFiles(p.dir, map[string][]byte{admin.CAFile: pair.Cert, keyFileOf(admin.CAFile): pair.Key})

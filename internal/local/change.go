@@ -78,6 +78,9 @@ func addNode(cluster *admin.Cluster, joined []string, site Site, roles []admin.R
 const templateFolder = "template"
 
 func readTemplate(cluster *admin.Cluster) (*node.Config, error) {
+	if cluster.Kubernetes {
+		return nil, errLaidOutByChart
+	}
 	if cluster.Account == account.Development().Name {
 		return nil, fmt.Errorf("%s is laid out by strake up: grow it with --racks or --nodes-per-rack, and empty a lost coordinator's data_dir", cluster.Dir)
 	}

@@ -93,7 +93,11 @@ func Init(options InitOptions) (*admin.Cluster, error) {
 		}
 	}
 	if !options.NoTLS {
-		authority, err := p.newAuthority(options.Authority)
+		var hosts []string
+		for _, config := range p.nodes {
+			hosts = append(hosts, hostsOf(config, p.domain)...)
+		}
+		authority, err := p.newAuthority(options.Authority, hosts)
 		if err == nil {
 			err = p.certify(authority, options)
 		}

@@ -36,6 +36,9 @@ type Renewed struct {
 // RenewOperator renews the certificates of the authority and the operator, in the cluster's directory.
 // It needs no node, so it works after they have all expired.
 func RenewOperator(cluster *admin.Cluster, validity time.Duration) error {
+	if cluster.Kubernetes {
+		return errLaidOutByChart
+	}
 	if cluster.CAFile == "" {
 		return errors.New("this cluster uses no certificates")
 	}

@@ -9,11 +9,11 @@ import (
 	"strake/internal/coordinator"
 )
 
-// KeyToRevoke returns the ID of the key with which a node takes part, or "" without TLS. If the description
+// KeyToRevoke returns the ID of the key with which a node takes part, or "" if it has none of its own. If the description
 // is too old to know it, the certificate in the node's folder will do. The node's own word will not: it may be a thief's.
 func KeyToRevoke(cluster *admin.Cluster, membership coordinator.Membership, id string) (string, error) {
 	n, _ := cluster.Node(id)
-	if cluster.CAFile == "" || n.KeyID != "" && !membership.Revokes(n.KeyID) {
+	if cluster.CAFile == "" || cluster.Kubernetes || n.KeyID != "" && !membership.Revokes(n.KeyID) {
 		return n.KeyID, nil
 	}
 	authority, err := certs.Read(filepath.Join(cluster.Dir, admin.NodeAuthorityFile(cluster.Dir)))

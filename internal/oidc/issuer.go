@@ -55,6 +55,14 @@ func (i Issuer) SameTokens(other Issuer) bool {
 	return sameAddress(i.URL, other.URL) && sameAddress(i.Audience, other.Audience)
 }
 
+// CheckBeside refuses an issuer that has the name of another, or its tokens, and not both.
+func (i Issuer) CheckBeside(old Issuer) error {
+	if (old.Name == i.Name) != old.SameTokens(i) {
+		return fmt.Errorf("the issuer %s exists already, for %s and the audience %s", old.Name, old.URL, old.Audience)
+	}
+	return nil
+}
+
 // Check refuses an issuer that could not be named in a grant or in a challenge.
 func (i Issuer) Check() error {
 	const maxNameBytes = 32

@@ -10,8 +10,6 @@ import (
 	"time"
 )
 
-const maxCopySources = 100
-
 // OriginOf returns a URL's scheme, host and port in one spelling, or "" unless it is a plain HTTP or HTTPS URL.
 func OriginOf(address *url.URL) string {
 	defaultPort := map[string]string{"http": ":80", "https": ":443"}[address.Scheme]
@@ -47,9 +45,6 @@ func (g Registry) ChangeCopySources(ctx context.Context, name string, add, remov
 		all := slices.DeleteFunc(slices.Concat(r.CopySources, add), func(origin string) bool { return slices.Contains(remove, origin) })
 		slices.Sort(all)
 		r.CopySources = slices.Compact(all)
-		if len(r.CopySources) > maxCopySources {
-			return fmt.Errorf("an account can have only %d sources", maxCopySources)
-		}
-		return nil
+		return CopySources.Check(len(r.CopySources))
 	})
 }

@@ -16,12 +16,8 @@ import (
 	"strake/internal/partition"
 )
 
-const (
-	maxSubscriptions = 100
-
-	// DefaultBatch is how many events a webhook gets in one request, unless its subscription says otherwise.
-	DefaultBatch = 100
-)
+// DefaultBatch is how many events a webhook gets in one request, unless its subscription says otherwise.
+const DefaultBatch = 100
 
 // Events says who hears of the changes to an account's blobs.
 type Events struct {
@@ -121,12 +117,8 @@ func (g Registry) Subscribe(ctx context.Context, name, endpoint string, s Subscr
 		if !replaces {
 			s.Generation = rand.Text()[:generationBytes]
 		}
-		others := r.Events.others(s.Name)
-		if len(others) >= maxSubscriptions {
-			return fmt.Errorf("an account can have only %d subscriptions", maxSubscriptions)
-		}
-		r.Events.Subscriptions, r.Events.Endpoint = append(others, s), endpoint
-		return nil
+		r.Events.Subscriptions, r.Events.Endpoint = append(r.Events.others(s.Name), s), endpoint
+		return Subscriptions.Check(len(r.Events.Subscriptions))
 	})
 }
 

@@ -54,8 +54,8 @@ func (g Registry) Trust(ctx context.Context, issuer oidc.Issuer) error {
 		var others []oidc.Issuer
 		issuer.Generation = rand.Uint64() // It must differ from those at other sites too.
 		for _, old := range s.Issuers() {
-			if (old.Name == issuer.Name) != old.SameTokens(issuer) {
-				return record{}, fmt.Errorf("the issuer %s exists already, for %s and the audience %s", old.Name, old.URL, old.Audience)
+			if err := issuer.CheckBeside(old); err != nil {
+				return record{}, err
 			} else if old.Name != issuer.Name {
 				others = append(others, old)
 			} else {
@@ -73,14 +73,14 @@ func (g Registry) Trust(ctx context.Context, issuer oidc.Issuer) error {
 		return err
 	}
 	// This is done even if no key has gone, since an earlier call may have stored the same ones and then been interrupted.
-	if err := g.revokeCopiesOfIssuer(ctx, issuer.Name); err != nil {
+	if err := g.EnforceIssuer(ctx, issuer.Name); err != nil {
 		return fmt.Errorf("the keys are stored, but those that they replace may still be accepted; run this again: %w", err)
 	}
 	return nil
 }
 
-// revokeCopiesOfIssuer has the owners of each account in which an issuer's subjects have roles refuse the front-ends that lack its present keys.
-func (g Registry) revokeCopiesOfIssuer(ctx context.Context, name string) error {
+// EnforceIssuer has the owners of each account in which an issuer's subjects have roles refuse the front-ends that lack its present keys.
+func (g Registry) EnforceIssuer(ctx context.Context, name string) error {
 	const accountsAtOnce = 8
 	s, err := Load(ctx, g.Executor, Snapshot{})
 	if err != nil {

@@ -93,6 +93,12 @@ func (g Registry) renew(r *record, slot int) error {
 	return err
 }
 
+// HasHadKey reports whether the key is one of the account's, or has been. That is known from format 9.
+func (s Snapshot) HasHadKey(name string, key []byte) bool {
+	r, _ := s.find(name)
+	return r.knows(key)
+}
+
 // knows reports whether the key is one of the record's, or has been.
 func (r record) knows(key []byte) bool {
 	for slot := range KeyCount {

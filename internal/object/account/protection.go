@@ -20,8 +20,6 @@ const (
 	// MaxKeep is the longest that Azure keeps what has been deleted.
 	MaxKeep = 365 * 24 * time.Hour
 
-	maxRules = 100
-
 	// protectionPause lies between two changes of an account's protection. Whoever holds its key can make
 	// those, and each overtakes any other change of the accounts, such as the replacement of that key.
 	protectionPause = time.Second
@@ -54,12 +52,10 @@ func (g Registry) SetRule(ctx context.Context, name string, rule blob.Rule) (Acc
 			return cmp.Or(g.Enforce(ctx, name), fmt.Errorf("the account %s has no rule for %s/%s", name, rule.Container, rule.Prefix))
 		case removal:
 			r.Rules = others
-		case len(others) >= maxRules:
-			return fmt.Errorf("an account can have only %d rules", maxRules)
 		default:
 			r.Rules = append(others, rule)
 		}
-		return nil
+		return Rules.Check(len(r.Rules))
 	})
 }
 

@@ -15,9 +15,6 @@ import (
 	"strake/internal/object/catalog"
 )
 
-// Every front-end holds all the accounts' assignments. Azure allows a subscription as many.
-const maxAssignments = 4000
-
 // Membership is what 0.8.0 has noted of a user delegation key's holder and one group. It counts until format 9.
 type Membership struct {
 	Issuer string `cbor:"Issuer"`
@@ -45,8 +42,9 @@ func (g Registry) Grant(ctx context.Context, name string, assignment access.Assi
 			r.Assignments = slices.Clone(r.Assignments)
 			r.Assignments[same] = assignment
 			return r, catalog.FinishRevocation(ctx, g.Executor, KeyScope(name))
-		case len(r.Assignments) >= maxAssignments:
-			return r, fmt.Errorf("an account can have only %d grants; grant roles to groups", maxAssignments)
+		}
+		if err := Grants.Check(len(r.Assignments) + 1); err != nil {
+			return r, err
 		}
 		if issuer := s.Issuers()[i]; r.meansAnother(issuer) {
 			r = r.replacingGrantor(Grantor{issuer.Name, issuer.URL, rand.Uint64()})

@@ -37,12 +37,10 @@ func (g Registry) SetRowRule(ctx context.Context, name, tableName string, age ti
 		case err != nil:
 		case age <= 0 && len(r.RowRules) == had: // An earlier removal may have been stored, and then failed to be put in force.
 			err = cmp.Or(g.enforce(ctx, name, catalog.Tables), fmt.Errorf("the account %s has no rule for the table %s", name, tableName))
-		case len(r.RowRules) >= maxRules:
-			err = fmt.Errorf("an account can have rules for only %d tables", maxRules)
 		case age > 0:
 			r.RowRules = append(r.RowRules, RowRule{tableName, age, s.Offset()})
 		}
-		return r, err
+		return r, cmp.Or(err, RowRules.Check(len(r.RowRules)))
 	})
 	if err != nil {
 		return Account{}, err

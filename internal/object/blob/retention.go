@@ -70,7 +70,8 @@ func (a *RetentionChange) code(c *codec) {
 	c.flag(&a.Lock)
 }
 
-func (a *RetentionChange) applyTo(old ContainerPolicy) (ContainerPolicy, error) {
+// ApplyTo returns the policy that would result, or a refusal.
+func (a *RetentionChange) ApplyTo(old ContainerPolicy) (ContainerPolicy, error) {
 	p := old
 	p.Guarded, p.Locked = true, old.Locked || a.Lock
 	if a.Retention.Set {
@@ -109,7 +110,7 @@ var retainCommand = catalog.EntryCommand(0x77, "container.retain", partition.Del
 	}
 	policy, err := parsePolicy(entry.Policy)
 	if err == nil {
-		policy, err = a.applyTo(policy)
+		policy, err = a.ApplyTo(policy)
 	}
 	entry.Policy = policy.stored()
 	return nil, err
