@@ -125,3 +125,10 @@ But a writer whose append was refused seals the extent itself, at once, and at a
 Takeovers, and extents with a node that has failed, do not wait. The price is that many drains take 4 s and not 2, since a third replica that answers 5 ms late leaves the tail in doubt too.
 
 `TestADrainThatCrossesAnAppendCopiesNothing` sets the race up, and fails without the fix.
+
+## Some that repeats found
+
+- `TestRestoredEntriesGoBeforeNewerOnes` failed 20 runs of 1,500. The pump had read its batch before the restored entry was written, and handed it over just after the test had let the recipient come up. That is allowed, so the test was wrong.
+  It now lets that attempt fail first, which takes no virtual time, and asserts the same. It then passed 1,500 of 1,500.
+- `TestDemo` ran into the 90 s that the harness gives any command, in 2 runs of 2 on cores that others shared. Timed by itself, it prepares its data in 6 s, and then takes 42 s that are mostly fixed waits, for repair and for hidden messages. On the shared cores the preparation took 54 s.
+  That timeout only guards against a hang, and the demonstration checks the promised waits itself. The preparation and the acts now have 90 s each, which is looser in total. The arguments and the assertions are unchanged.

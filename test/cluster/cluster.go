@@ -231,17 +231,44 @@ func tail(path string) []byte {
 func Run(t testing.TB, args ...string) (string, error) { return RunWith(Binary(t), args...) }
 
 // RunWith is Run for another build of strake.
-func RunWith(binary string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+func RunWith(binary string, args ...string) (string, error) { return run(binary, "", args) }
+
+// RunInStages is Run for a command that has Timeout to print a text, and Timeout again from then on.
+func RunInStages(t testing.TB, text string, args ...string) (string, error) {
+	return run(Binary(t), text, args)
+}
+
+func run(binary, secondStage string, args []string) (string, error) {
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	output := stagedOutput{awaited: secondStage, timeout: time.AfterFunc(Timeout, cancel)}
+	defer output.timeout.Stop()
+	var complaints strings.Builder
 	command := exec.CommandContext(ctx, binary, args...)
+	command.Stdout, command.Stderr = &output, &complaints
 	// A command that is out of time is interrupted first, so that it stops any nodes of its own.
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, Timeout
-	output, err := command.Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && len(exit.Stderr) > 0 {
-		err = errors.New(strings.TrimSuffix(string(exit.Stderr), "\n"))
+	err := command.Run()
+	if _, exited := errors.AsType[*exec.ExitError](err); exited && complaints.Len() > 0 {
+		err = errors.New(strings.TrimSuffix(complaints.String(), "\n"))
 	}
-	return string(output), err
+	return output.text.String(), err
+}
+
+// stagedOutput starts a timeout again when a text has been written.
+type stagedOutput struct {
+	text    strings.Builder
+	awaited string
+	timeout *time.Timer
+}
+
+func (o *stagedOutput) Write(p []byte) (int, error) {
+	o.text.Write(p)
+	if o.awaited != "" && strings.Contains(o.text.String(), o.awaited) {
+		o.awaited = ""
+		o.timeout.Reset(Timeout)
+	}
+	return len(p), nil
 }
 
 // Run runs a strake command with this cluster's --dir.

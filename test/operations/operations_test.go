@@ -144,7 +144,8 @@ func TestServingGoesOnWithoutCoordinators(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
-	output, err := cluster.Run(t, "demo", "--act", "3s", "--rate", "300", "--port", strconv.Itoa(cluster.ReservePorts(t, 75)))
+	// Preparing the data takes processors, and the acts take 40 s of waits, so each has a timeout of its own.
+	output, err := cluster.RunInStages(t, "An ordinary day", "demo", "--act", "3s", "--rate", "300", "--port", strconv.Itoa(cluster.ReservePorts(t, 75)))
 	for _, line := range []string{"A hot depot", "A stalled owner", "A lost rack", "Nothing was lost"} {
 		if err != nil || !strings.Contains(output, line) {
 			t.Fatalf("no %q: %v\n%s", line, err, output)

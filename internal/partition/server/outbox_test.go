@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"strake/internal/partition"
@@ -158,6 +159,7 @@ func TestRestoredEntriesGoBeforeNewerOnes(t *testing.T) {
 		b.must(r.write(func(tx partition.Tx) {
 			tx.Put(partition.AppendEntryRow([]byte("acct/a"), testChannel, 1), partition.Row{Value: []byte("restored")})
 		}))
+		synctest.Wait() // A batch that was read before that write is refused, and not delivered as the recipient comes up.
 		c.down.Store(false)
 		c.expect(b, map[string][]string{"acct/a": {"restored", "new"}})
 	}, c.install)
