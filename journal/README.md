@@ -39,6 +39,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [parts](parts.md) | The extent store and the stream manager are made of parts that own their fields, and still have one main lock each. |
 | [repair-and-placement](repair-and-placement.md) | Replicas are placed at random, not in copysets, and repair stores nothing of its own. |
 | [erasure-coding](erasure-coding.md) | Sealed blob extents become Reed-Solomon fragments, and nothing is recorded of them until they are proved. |
+| [encryption](encryption.md) | The stream client encrypts with keys that come with an extent's location, so only coordinators have the master key. |
 
 ## Partitions
 
@@ -158,6 +159,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [rebuild](rebuild.md) | The managers' changes are mirrored to log extents in four racks before they are acted on, so the coordinators can lose every disk. |
 | [closed-accounts](closed-accounts.md) | A loss closes every account until an operator has kept or renewed its access, and front-ends remember nothing. |
 | [the-roster](the-roster.md) | Removed nodes and the cluster's format spread by gossip, with the list of coordinators. |
+| [deployment](deployment.md) | A node is ready once it has been called back, names are remembered, and the chart's pods share one certificate. |
+| [apply](apply.md) | `strake apply` plans a whole file before it acts, and never brings a replaced key back. |
 
 ## Watching and checking
 

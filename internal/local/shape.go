@@ -51,7 +51,7 @@ type Options struct {
 	Memory       node.Bytes // Likewise.
 	LogLevel     slog.Level
 	NoRestart    bool
-	NoEncryption bool              // It counts only for a new cluster.
+	NoEncryption bool
 	AccessLog    *accesslog.Config // Nil for none.
 
 	// AllowFaults gives each node a fault file, and leaves restarts to whoever writes those.
@@ -136,6 +136,9 @@ func layOut(options Options) (*admin.Cluster, error) {
 		return nil, err
 	} else if earlier.Account != account.Development().Name {
 		return nil, fmt.Errorf("%s was made by strake init; start its nodes with strake node", p.dir)
+	}
+	if options.NoEncryption && earlier.Encrypted {
+		return nil, fmt.Errorf("the cluster in %s is encrypted, which --no-encryption cannot undo", p.dir)
 	}
 	shape, err := options.resolve(shapeOf(earlier))
 	if err != nil {

@@ -103,13 +103,14 @@ class World:
         while True:
             self.provision()
             self.publish()
-            for described in self.api("GET", "pods")["items"]:
-                uid = described["metadata"]["uid"]
+            listed = {described["metadata"]["uid"]: described for described in self.api("GET", "pods")["items"]}
+            for uid, described in listed.items():
                 if "nodeName" in described["spec"] and uid not in self.pods:
                     self.pods[uid] = Pod(self, described)
                     in_background(self.pods[uid].run)
-                if "deletionTimestamp" in described["metadata"] and uid in self.pods:
-                    self.pods[uid].deleted.set()
+            for uid, pod in self.pods.items():
+                if uid not in listed or "deletionTimestamp" in listed[uid]["metadata"]:  # One that has ended goes at once.
+                    pod.deleted.set()
             time.sleep(0.3)
 
     def provision(self):
