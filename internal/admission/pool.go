@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/wait"
 )
 
@@ -82,6 +83,9 @@ func (p *Pool) TryAcquire(work Work) (Permit, error) {
 }
 
 func (p *Pool) lend(amount int64) (_ Permit, ok bool) {
+	if experiment.Built && noPools.On() {
+		return Permit{}, true
+	}
 	if p.lent.Add(amount) <= p.size/lendingDivisor {
 		return Permit{pool: p, amount: amount, lent: true}, true
 	}

@@ -1,6 +1,10 @@
 package wait
 
-import "sync"
+import (
+	"sync"
+)
+
+var PauseOn = func() bool { return false }
 
 // SpinMutex is a mutex that event loops take often and hold briefly. Go's own gives up within a microsecond, and
 // a loop that has slept gets no processor until another thread has been woken, which takes a hundred.
@@ -9,6 +13,16 @@ type SpinMutex struct{ sync.Mutex }
 // Lock spins for some tens of microseconds before it sleeps.
 func (m *SpinMutex) Lock() {
 	const mostSpins = 20_000
+	if PauseOn() {
+		for range 200 {
+			if m.TryLock() {
+				return
+			}
+			Pause(12)
+		}
+		m.Mutex.Lock()
+		return
+	}
 	for range mostSpins {
 		if m.TryLock() {
 			return

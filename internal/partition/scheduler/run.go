@@ -29,7 +29,8 @@ func (s *Scheduler) newRunner() any {
 func (t *Ticket) wakeRunner(hasTurn bool) {
 	r := t.scheduler.runners.Get().(*runner)
 	r.ticket, r.hasTurn, r.flow = t, hasTurn, t.work.Flow
-	r.Wake()
+	r.Kind = t.Kind
+	r.WakeAt(&t.scheduler.homes[t.work.Group%256])
 }
 
 // Run implements loop.Runner.

@@ -1,0 +1,4 @@
+package wait
+
+// Pause idles the processor.
+func Pause(times int)
