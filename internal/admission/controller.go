@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/wait"
 )
@@ -83,9 +82,6 @@ func New() *Controller {
 // Submit or Admit. This is all that either pays while there are processors to spare. Commands may borrow
 // from the next round, so that those of requests which have already waited seldom wait again.
 func (c *Controller) TryAdmit(class Class, cost time.Duration) bool {
-	if experiment.Built && noTurns.On() {
-		return true
-	}
 	least := int64(0)
 	if class == Command {
 		least = -maxDebt
@@ -326,6 +322,3 @@ func (c *Controller) refuse(e *Entry[Waiter], now time.Time) decision {
 	c.ledger.record("processors", &e.Work, now.Sub(e.Since), ErrOverloaded)
 	return decision{c.queue.Remove(e), ErrOverloaded}
 }
-
-var noTurns = experiment.New("no-turns")
-var noPools = experiment.New("no-pools")

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/wait"
 )
 
@@ -83,9 +82,6 @@ func (p *Pool) TryAcquire(work Work) (Permit, error) {
 }
 
 func (p *Pool) lend(amount int64) (_ Permit, ok bool) {
-	if experiment.Built && noPools.On() {
-		return Permit{}, true
-	}
 	if p.lent.Add(amount) <= p.size/lendingDivisor {
 		return Permit{pool: p, amount: amount, lent: true}, true
 	}

@@ -3,7 +3,6 @@ package loop
 import (
 	"errors"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"strake/internal/experiment"
 	"strake/internal/host"
 	"strake/internal/prefetch"
 )
@@ -52,7 +50,6 @@ var shared = sync.OnceValues(func() (*Group, *Epoll) {
 		return New(), nil
 	}
 	g.driver = e
-	g.probe()
 	g.resume()
 	return g, e
 })
@@ -179,15 +176,6 @@ func (e *Epoll) poll(now time.Time) (any bool) {
 func (e *Epoll) reviewLimit(now time.Time) {
 	if g := e.group; e.limit.isDue(now) {
 		e.limit.review(loopUsage{now, time.Duration(g.inTasks.Load()), host.ProcessTime()})
-		if most := runtime.GOMAXPROCS(0); most != e.limit.most {
-			e.limit.most, e.limit.loops = most, min(most, e.limit.loops)
-			g.mu.Lock()
-			g.maxLoops = most
-			g.mu.Unlock()
-		}
-		if experiment.Built && noLimit.On() {
-			e.limit.loops = e.limit.most
-		}
 		g.lacksCores.Store(int32(g.maxLoops - e.limit.loops))
 	}
 }

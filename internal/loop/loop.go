@@ -18,12 +18,8 @@
 package loop
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
-	"strake/internal/experiment"
-	"strake/internal/host"
-	"strake/internal/probe"
 	"sync/atomic"
 	"time"
 
@@ -68,28 +64,18 @@ type Group struct {
 	maxLoops    int     // Not counting those that are stuck.
 	standby     []*loop // They have left loops, and are in driver.standBy.
 	watchdogAt  time.Time
-	st          stats
-
-	idle     time.Duration // Spent spinning since idleFrom.
-	idleFrom time.Time
 }
 
 // loop is a goroutine that runs tasks.
 type loop struct {
-	_         cpu.CacheLinePad
-	own       ownQueue
-	_         cpu.CacheLinePad
-	batch     batch         // It is filled and put back under own.mu.
+	batch     batch
 	busySince atomic.Int64  // When it began its task, counted from Group.epoch, or zero if it has none.
 	recalled  atomic.Uint32 // It is 1 once the loop is wanted back from standby. It changes under Group.mu.
 	stuck     bool          // Group.mu guards it.
 
 	// These are its own.
-	kind      uint8
-	cededAt   time.Time
 	detached  bool // It is a loop no longer.
 	yieldedAt time.Time
-	_         cpu.CacheLinePad
 }
 
 func (l *loop) isAtWork() bool { return !l.stuck && l.busySince.Load() != 0 }
@@ -147,7 +133,7 @@ func (g *Group) nextTimer() time.Time {
 func (g *Group) Delay() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return (g.ready.backlog() + g.ownBacklogLocked()) / time.Duration(max(1, g.livelyLocked()))
+	return g.ready.backlog() / time.Duration(max(1, g.livelyLocked()))
 }
 
 func (g *Group) allowedLoops() int { return g.maxLoops - int(g.lacksCores.Load()) }
@@ -158,14 +144,12 @@ func (g *Group) unlockAndAddLoop() {
 	last := len(g.standby) - 1
 	if last < 0 {
 		l := new(loop)
-		g.st.news++
 		g.loops = append(g.loops, l)
 		g.mu.Unlock()
 		go g.run(l)
 		return
 	}
 	l := g.standby[last]
-	g.st.recalls++
 	g.loops, g.standby = append(g.loops, l), slices.Delete(g.standby, last, last+1)
 	l.recalled.Store(1)
 	g.mu.Unlock()
@@ -204,11 +188,9 @@ func (g *Group) run(l *loop) {
 	g.mu.Lock()
 	l.yieldedAt = now
 	for stays := true; stays; {
-		if found, until := g.takeLocked(l, now); found {
+		if g.ready.take(&l.batch, g.livelyLocked(), now) {
 			now = g.runBatchLocked(l, now)
 			stays = !l.detached
-		} else if !until.IsZero() {
-			now = g.spinLocked(l, now, until)
 		} else {
 			now, stays = g.nextPassLocked(l, now)
 		}
@@ -219,7 +201,6 @@ func (g *Group) run(l *loop) {
 
 func (g *Group) removeLocked(l *loop) {
 	g.clearStuckLocked(l)
-	g.closeLocked(l)
 	g.loops = slices.DeleteFunc(g.loops, func(other *loop) bool { return other == l })
 }
 
@@ -234,25 +215,13 @@ func (g *Group) clearStuckLocked(l *loop) {
 func (g *Group) runBatchLocked(l *loop, now time.Time) time.Time {
 	l.busySince.Store(g.sinceEpoch(now))
 	g.keepWatchLocked(now)
-	ends, join := g.ready.began.Add(passLimit()), joinBacklog
-	if experiment.Built && joinLate.On() {
-		join *= 3
-	}
-	if experiment.Built && pace.On() {
-		join += paceOf(g.livelyLocked()) * 3 / 2
-	}
-	if l.batch.stage == Commit {
-		g.ready.committing++
-	}
-	wasCommit := l.batch.stage == Commit
-	if lively := g.livelyLocked(); lively < g.allowedLoops() && g.ready.demand()+time.Duration(lively*int(l.own.waiting.Load()))*g.ready.taskTime > time.Duration(lively)*join {
+	if lively := g.livelyLocked(); lively < g.allowedLoops() && g.ready.demand() > time.Duration(lively)*joinBacklog {
 		g.unlockAndAddLoop()
 	} else {
 		g.mu.Unlock()
 	}
 	var tasks int
 	var took, typical time.Duration
-again:
 	l.batch.fetchFirst()
 	for t := l.batch.claim(); t != nil; t = l.batch.claim() {
 		began := now
@@ -264,28 +233,18 @@ again:
 			tasks, took, typical = tasks+1, took+min(spent, watchdogInterval), typical+min(spent, stuckTask)
 		}
 	}
-	if !wasCommit && l.own.waiting.Load() > 0 && now.Before(ends) && !l.detached && l.takeOwn(l.batch.pass) {
-		goto again
-	}
 	l.busySince.Store(0)
-	if experiment.Built && cede.On() && now.Sub(l.cededAt) > 100*time.Microsecond {
-		now = l.cede(g, now)
-	}
 	g.mu.Lock()
-	if wasCommit {
-		g.ready.committing--
-	}
 	g.clearStuckLocked(l)
 	g.ready.noteTime(tasks, typical)
 	g.inTasks.Add(int64(took))
-	g.st.in += took
 	clear(l.batch.tasks[:])
 	return now
 }
 
 // nextPassLocked follows the last task of a pass. It begins another, and reports whether the loop is still needed.
 func (g *Group) nextPassLocked(l *loop, now time.Time) (_ time.Time, stays bool) {
-	if now.Sub(l.yieldedAt) >= yieldInterval || g.driver.processorsAreScarce() && !(experiment.Built && seldom.On() && now.Sub(l.yieldedAt) < time.Duration(g.livelyLocked()-1)*100*time.Microsecond) {
+	if now.Sub(l.yieldedAt) >= yieldInterval || g.driver.processorsAreScarce() {
 		pass := g.ready.pass.Load()
 		now = g.yieldLocked(l)
 		if g.ready.pass.Load() != pass {
@@ -297,7 +256,7 @@ func (g *Group) nextPassLocked(l *loop, now time.Time) (_ time.Time, stays bool)
 		return g.standByLocked(l, now)
 	case g.polling:
 		now, stays = g.awaitPollLocked(now)
-		if stays || isSteady(g) && !g.sleeping && g.loops[len(g.loops)-1] != l {
+		if stays {
 			return now, true
 		}
 		return g.standByLocked(l, now)
@@ -307,11 +266,9 @@ func (g *Group) nextPassLocked(l *loop, now time.Time) (_ time.Time, stays bool)
 	switch {
 	case g.replacesStuckLocked():
 		return now, true
-	case others > 0 && g.isSpareLocked(l, others, now), others > 0 && g.livelyLocked() > g.allowedLoops():
+	case others > 0 && g.ready.demand() < time.Duration(others)*leaveBacklog, others > 0 && g.livelyLocked() > g.allowedLoops():
 		return g.standByLocked(l, now)
-	case !g.ready.isEmpty(), others > 0, g.ownBacklogLocked() > 0, l.own.waiting.Load() > 0, hadEvents && g.driver.processorsAreScarce(): // The events have woken goroutines.
-		return now, true
-	case g.closeAllLocked():
+	case !g.ready.isEmpty(), hadEvents && g.driver.processorsAreScarce(): // The events have woken goroutines.
 		return now, true
 	case g.driver.rest(now, g.nextTimer()):
 		woke, _ := g.pollLocked(now, true)
@@ -343,24 +300,6 @@ func (g *Group) standByLocked(l *loop, now time.Time) (_ time.Time, recalled boo
 // pollLocked gathers events and timers without the lock, and begins a pass.
 func (g *Group) pollLocked(now time.Time, sleep bool) (_ time.Time, hadEvents bool) {
 	g.polling, g.sleeping = true, sleep
-	if experiment.Built && overlap.On() {
-		g.ready.began = now
-	}
-	g.st.passes++
-	if sleep {
-		g.st.sleeps++
-	}
-	if !g.st.at.IsZero() {
-		d := now.Sub(g.st.at).Seconds()
-		g.st.loops += d * float64(g.livelyLocked())
-		g.st.allowed += d * float64(g.allowedLoops())
-		if g.driver.processorsAreScarce() {
-			g.st.scarce += d
-		}
-		g.st.work += d * float64(g.ready.stages[Work].len()+g.ready.kinded[0])
-		g.st.intake += d * float64(g.ready.stages[Intake].len()+g.ready.kinded[1])
-	}
-	g.st.at = now
 	g.mu.Unlock()
 	if sleep {
 		g.driver.sleep(now)
@@ -383,17 +322,6 @@ func (g *Group) awaitPollLocked(began time.Time) (now time.Time, stays bool) {
 	const longest = 30 * time.Microsecond
 	const mostSpins = 1000 // Virtual time stands still meanwhile.
 	pass := g.ready.pass.Load()
-	if experiment.Built && overlap.On() && maySpin(g) {
-		g.mu.Unlock()
-		for now = began; g.ready.pass.Load() == pass && now.Sub(began) < 100*time.Microsecond; now = time.Now() {
-			wait.Pause(16)
-		}
-		g.mu.Lock()
-		g.idle += now.Sub(began)
-		g.inTasks.Add(int64(now.Sub(began)))
-		g.st.spun += now.Sub(began).Seconds()
-		return now, g.ready.pass.Load() != pass || !g.ready.isEmpty() || g.polling && !g.sleeping && now.Sub(g.ready.began) < 500*time.Microsecond
-	}
 	g.mu.Unlock()
 	for spins := 0; g.ready.pass.Load() == pass && time.Since(began) < longest && spins < mostSpins; {
 		spins++
@@ -408,11 +336,7 @@ func (g *Group) replacesStuckLocked() bool { return g.livelyLocked() <= g.stuck 
 
 func (g *Group) yieldLocked(l *loop) time.Time {
 	g.mu.Unlock()
-	if experiment.Built && inPlace.On() && !g.driver.processorsAreScarce() {
-		host.YieldInPlace()
-	} else {
-		runtime.Gosched()
-	}
+	runtime.Gosched()
 	now := time.Now()
 	g.mu.Lock()
 	l.yieldedAt = now
@@ -465,27 +389,8 @@ func (g *Group) markStuckLocked(now time.Time, after time.Duration) (found bool)
 		if !l.stuck && l.busyFor(g.sinceEpoch(now)) >= after {
 			l.stuck, found = true, true
 			g.stuck++
-			g.closeLocked(l)
+			g.ready.putBack(&l.batch)
 		}
 	}
 	return found
-}
-
-type stats struct {
-	at                                                                                time.Time
-	news, recalls, passes, sleeps, loops, allowed, scarce, work, intake, steals, spun float64
-	in                                                                                time.Duration
-}
-
-func (g *Group) probe() {
-	f := func(d time.Duration) string {
-		g.mu.Lock()
-		s, t := g.st, d.Seconds()
-		g.st = stats{at: s.at}
-		changes := g.ready.changes
-		g.ready.changes = 0
-		g.mu.Unlock()
-		return fmt.Sprintf(" | loops %.1f/%.1f in %.1f scarce %.2f pass %.0f sl %.0f new %.0f rec %.0f q %.0f %.0f stole %.0f spun %.1f ch %.0f", s.loops/t, s.allowed/t, s.in.Seconds()/t, s.scarce/t, s.passes/t, s.sleeps/t, s.news/t, s.recalls/t, s.work/t, s.intake/t, s.steals/t, s.spun/t, changes/t)
-	}
-	probe.Loop.Store(&f)
 }

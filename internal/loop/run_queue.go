@@ -6,8 +6,6 @@ import (
 	"time"
 	"unsafe"
 
-	"golang.org/x/sys/cpu"
-
 	"strake/internal/prefetch"
 )
 
@@ -30,20 +28,10 @@ type runQueue struct {
 	stages   [stageCount]taskList
 	nextPass [stageCount][]*Task // Woken after they had run in this one.
 
-	began      time.Time
-	taken      [stageCount]int
-	taskTime   time.Duration // A moving average.
-	kinds      [2][Kinds]taskList
-	ages       [2][Kinds][]uint32
-	kinded     [2]int
-	seq        uint32
-	changes    float64
-	committing int
-	_          cpu.CacheLinePad
-	pass       atomic.Uint64 // Counts from one. It may be loaded without the lock.
-	_          cpu.CacheLinePad
-	news       atomic.Bool // A task has been queued since a loop last began to spin.
-	_          cpu.CacheLinePad
+	began    time.Time
+	taken    [stageCount]int
+	taskTime time.Duration // A moving average.
+	pass     atomic.Uint64 // Counts from one. It may be loaded without the lock.
 }
 
 // taskList is first in, first out.
@@ -113,72 +101,12 @@ func (q *runQueue) backlog() time.Duration { return time.Duration(q.waiting) * q
 
 // demand is backlog, with the tasks that new requests will lead to.
 func (q *runQueue) demand() time.Duration {
-	return q.backlog() + time.Duration((q.stages[Intake].len()+q.kinded[1])*(tasksPerRequest-1))*q.taskTime
+	return q.backlog() + time.Duration(q.stages[Intake].len()*(tasksPerRequest-1))*q.taskTime
 }
 
 // push queues a task that last ran in the given pass.
-func (q *runQueue) pushKind(t *Task, stage Stage, ranIn uint64, kind uint8) {
-	if kind == 0 || !stage.isOfRequests() || ranIn == q.pass.Load() {
-		q.push(t, stage, ranIn)
-		return
-	}
-	q.waiting++
-	if !q.news.Load() {
-		q.news.Store(true)
-	}
-	s := stage - Work
-	q.kinds[s][kind].push(t)
-	q.seq++
-	q.ages[s][kind] = append(q.ages[s][kind], q.seq)
-	q.kinded[s]++
-}
-
-// takeKind prefers the kind that the loop ran last.
-func (q *runQueue) takeKind(l *loop, loops int, now time.Time) bool {
-	if q.kinded[0]+q.kinded[1] == 0 {
-		return false
-	}
-	best, bestKind, bestScore := -1, 0, 0
-	for s := range 2 {
-		if q.kinded[s] == 0 || q.hasHadItsTurn(Work+Stage(s), now) {
-			continue
-		}
-		for k := range Kinds {
-			if a := q.ages[s][k]; len(a) > 0 {
-				score := 1 + int(q.seq-a[0]) + (1-s)*20*loops
-				if uint8(k) == l.kind {
-					score += 60 * loops
-				}
-				if score > bestScore {
-					best, bestKind, bestScore = s, k, score
-				}
-			}
-		}
-	}
-	if best < 0 {
-		return false
-	}
-	list, b := &q.kinds[best][bestKind], &l.batch
-	*b = batch{count: min((list.len()+1)/2, maxBatch), stage: Work + Stage(best), pass: q.pass.Load()}
-	list.pop(b.tasks[:b.count])
-	q.ages[best][bestKind] = q.ages[best][bestKind][b.count:]
-	q.kinded[best] -= b.count
-	q.taken[b.stage] += b.count
-	q.waiting -= b.count
-	if l.kind != uint8(bestKind) {
-		l.kind = uint8(bestKind)
-		q.changes++
-	}
-	return true
-}
-
-const Kinds = 8
-
 func (q *runQueue) push(t *Task, stage Stage, ranIn uint64) {
 	q.waiting++
-	if stage < Commit && !q.news.Load() {
-		q.news.Store(true)
-	}
 	if ranIn == q.pass.Load() {
 		q.nextPass[stage] = append(q.nextPass[stage], t)
 	} else {
@@ -200,11 +128,7 @@ func (q *runQueue) beginPass(now time.Time) {
 
 // take fills b with the next tasks for one of so many loops, or reports false if the pass is over.
 func (q *runQueue) take(b *batch, loops int, now time.Time) bool {
-	return q.takeOf(0, stageCount-1, b, loops, now)
-}
-
-func (q *runQueue) takeOf(first, last Stage, b *batch, loops int, now time.Time) bool {
-	for stage := first; stage <= last; stage++ {
+	for stage := range stageCount {
 		list := &q.stages[stage]
 		if list.len() == 0 || q.hasHadItsTurn(stage, now) {
 			continue
@@ -222,7 +146,7 @@ func (q *runQueue) takeOf(first, last Stage, b *batch, loops int, now time.Time)
 }
 
 func (q *runQueue) hasHadItsTurn(stage Stage, now time.Time) bool {
-	return stage.isOfRequests() && q.taken[stage] >= minTasks && now.Sub(q.began) >= passLimit()
+	return stage.isOfRequests() && q.taken[stage] >= minTasks && now.Sub(q.began) >= maxPass
 }
 
 // putBack returns the tasks that have not been claimed to the head of the queue.
@@ -239,5 +163,5 @@ func (q *runQueue) putBack(b *batch) {
 // noteTime is told how long some tasks have taken in all.
 func (q *runQueue) noteTime(tasks int, took time.Duration) {
 	const smoothing = 32
-	q.taskTime += (took - time.Duration(tasks)*q.taskTime) / time.Duration(max(smoothing, tasks))
+	q.taskTime += (took - time.Duration(tasks)*q.taskTime) / smoothing
 }

@@ -3,8 +3,6 @@ package loop
 import (
 	"sync/atomic"
 	"time"
-
-	"strake/internal/experiment"
 )
 
 // Stage is a part of a pass. A loop always takes a task of the earliest stage that has one.
@@ -44,9 +42,6 @@ type Task struct {
 	stage  Stage
 	uses   *workingSet // Nil unless it is a coroutine.
 
-	home *Home
-	Kind uint8
-
 	state atomic.Uint32
 	ranIn uint64 // The last pass in which it ran.
 	on    *loop  // The last that ran it.
@@ -84,26 +79,14 @@ func (t *Task) WakeIn(stage Stage) {
 
 func (t *Task) queue(stage Stage) {
 	g, ranIn := t.group, t.ranIn
-	if stage == Work {
-		if l := t.preferred(); l != nil && (t.home != nil || ranIn != g.ready.pass.Load()) && l.own.push(t) {
-			return
-		}
-	}
-	var kind uint8
-	if experiment.Built && kinds.On() {
-		kind = t.Kind
-	}
 	g.mu.Lock()
-	g.ready.pushKind(t, stage, ranIn, kind)
+	g.ready.push(t, stage, ranIn)
 	g.unlockAndRouse()
 }
 
 func (t *Task) runOn(l *loop, now time.Time) {
 	t.state.Swap(running)
 	t.on, t.ranIn = l, l.batch.pass
-	if t.home != nil {
-		t.home.noteRun(l)
-	}
 	t.runner.Run(now)
 	if state := t.state.And(^uint32(running)); state&woken != 0 {
 		t.queue(Stage(state))
@@ -141,6 +124,7 @@ func (t *Task) Detach() {
 	now := time.Now()
 	g.mu.Lock()
 	l.detached = true
+	g.ready.putBack(&l.batch)
 	g.removeLocked(l)
 	switch {
 	case g.dependableLocked(now) == 0:

@@ -1,10 +1,6 @@
 package wait
 
-import (
-	"sync"
-)
-
-var PauseOn = func() bool { return false }
+import "sync"
 
 // SpinMutex is a mutex that event loops take often and hold briefly. Go's own gives up within a microsecond, and
 // a loop that has slept gets no processor until another thread has been woken, which takes a hundred.
@@ -13,16 +9,6 @@ type SpinMutex struct{ sync.Mutex }
 // Lock spins for some tens of microseconds before it sleeps.
 func (m *SpinMutex) Lock() {
 	const mostSpins = 20_000
-	if PauseOn() {
-		for range 200 {
-			if m.TryLock() {
-				return
-			}
-			Pause(12)
-		}
-		m.Mutex.Lock()
-		return
-	}
 	for range mostSpins {
 		if m.TryLock() {
 			return

@@ -92,14 +92,12 @@ func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Control
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handle Handler) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var serving sync.WaitGroup
-	kind := uint8(1 + kindCount.Add(1)%3)
 	for {
 		c, err := s.accept(listener)
 		if err == nil {
 			serving.Add(1)
 			stop := context.AfterFunc(ctx, c.dismiss)
 			ended := func() { stop(); serving.Done() }
-			c.coroutine.Kind = kind
 			c.start(func(stay loop.Stay) { s.serveConn(c, stay, handle, ended) })
 			continue
 		}
@@ -136,5 +134,3 @@ func (s *Server) serveConn(c *conn, stay loop.Stay, handle Handler, ended func()
 	c.member.Leave()
 	ended()
 }
-
-var kindCount atomic.Int32

@@ -1,9 +1,7 @@
 package rest
 
 import (
-	"math/rand/v2"
 	"net/http"
-	"strake/internal/probe"
 	"time"
 
 	"strake/internal/trace"
@@ -54,12 +52,6 @@ func (s *Server) count(c *call, took time.Duration) {
 		n.BytesOut = int64(len(w.content()))
 	}
 	s.Meter.Count(n)
-	if rand.Uint32()%64 == 0 {
-		probe.Sampled.Add(1)
-		for i, d := range n.Summary().Times {
-			probe.Stage[i].Add(int64(d))
-		}
-	}
 	if s.Spans != nil && r.state.Tenant != "" {
 		if parent := r.Header("traceparent"); parent != "" {
 			s.Spans.Export(parent, r.ListHeader("tracestate"), n)

@@ -29,8 +29,7 @@ func (s *Scheduler) newRunner() any {
 func (t *Ticket) wakeRunner(hasTurn bool) {
 	r := t.scheduler.runners.Get().(*runner)
 	r.ticket, r.hasTurn, r.flow = t, hasTurn, t.work.Flow
-	r.Kind = t.Kind
-	r.WakeAt(&t.scheduler.homes[t.work.Group%256])
+	r.Wake()
 }
 
 // Run implements loop.Runner.

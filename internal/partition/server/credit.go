@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/partition"
 	"strake/internal/partition/credit"
 	"strake/internal/partition/server/creditor"
@@ -37,12 +36,6 @@ func (s *Server) queues() (queues []partition.RangeQueue) {
 // awaitCredit has a job begin once it has credit. A sender that reports no demand takes none.
 func (j *job) awaitCredit(demand credit.Demand, now time.Duration) {
 	if demand.Router == 0 && j.reservation == 0 {
-		j.begin()
-		return
-	}
-	if experiment.Built && noCredit.On() && j.request.Size() <= credit.SmallBytes {
-		j.call = j.call.WithCredit(uint64(credit.NewGrant(4<<20, false)))
-		j.watch.Start(trace.Owner, now)
 		j.begin()
 		return
 	}
@@ -97,5 +90,3 @@ func (j *job) returnCredit(err error) {
 		j.call = j.call.WithCredit(uint64(grant))
 	}
 }
-
-var noCredit = experiment.New("no-credit")

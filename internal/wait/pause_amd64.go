@@ -1,4 +1,0 @@
-package wait
-
-// Pause idles the processor.
-func Pause(times int)
