@@ -169,10 +169,14 @@ func (c *Controller) Delay() (delay time.Duration) {
 	if f := c.follower.Load(); f != nil {
 		delay = f.loops.Delay()
 	}
+	return delay + c.queueDelay()
+}
+
+func (c *Controller) queueDelay() time.Duration {
 	if since := c.oldest.Load(); since != nil {
-		delay += time.Since(*since)
+		return time.Since(*since)
 	}
-	return delay
+	return 0
 }
 
 func (c *Controller) noteOldest(now time.Time) {

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/host"
 	"strake/internal/loop"
 	"strake/internal/wait"
@@ -12,6 +13,7 @@ import (
 const (
 	feedDelay     = time.Millisecond
 	maxFeedRounds = 8
+	lendDelay     = 4 * time.Millisecond
 )
 
 // Follow ties the rounds to the loops too, in whose queue a backlog would likewise delay everything alike.
@@ -53,12 +55,13 @@ func (f *follower) feed(now time.Time) {
 	if !c.wantsRound() {
 		return
 	}
-	if !f.processors.AnyIdle() {
+	lends := experiment.Built && lend.On()
+	if lends && f.processors.AreBacklogged() || !lends && !f.processors.AnyIdle() {
 		c.wakeDispatcher()
 		return
 	}
 	for rounds := 0; rounds < maxFeedRounds && c.wantsRound(); rounds++ {
-		if f.loops.Delay() >= feedDelay {
+		if delay := f.loops.Delay(); delay >= feedDelay && !(lends && delay+c.queueDelay() < lendDelay) {
 			c.wakeDispatcher() // The backlog may never end, if it is of requests that have yet to ask for their turns.
 			break
 		}
@@ -69,3 +72,5 @@ func (f *follower) feed(now time.Time) {
 		f.feeder.Wake()
 	}
 }
+
+var lend = experiment.New("lend")

@@ -3,6 +3,7 @@ package loop
 import (
 	"errors"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -176,6 +177,12 @@ func (e *Epoll) poll(now time.Time) (any bool) {
 func (e *Epoll) reviewLimit(now time.Time) {
 	if g := e.group; e.limit.isDue(now) {
 		e.limit.review(loopUsage{now, time.Duration(g.inTasks.Load()), host.ProcessTime()})
+		if most := runtime.GOMAXPROCS(0); most != e.limit.most {
+			e.limit.most, e.limit.loops = most, min(most, e.limit.loops)
+			g.mu.Lock()
+			g.maxLoops = most
+			g.mu.Unlock()
+		}
 		g.lacksCores.Store(int32(g.maxLoops - e.limit.loops))
 	}
 }
@@ -271,6 +278,10 @@ func (*Epoll) standBy(l *loop) {
 
 func (*Epoll) recall(l *loop) {
 	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&l.recalled)), futexWake, 1) // It cannot fail.
+}
+
+func (*Epoll) offerCore() {
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
 }
 
 func (e *Epoll) interrupt() {

@@ -25,6 +25,8 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"strake/internal/experiment"
+	"strake/internal/host"
 	"strake/internal/wait"
 )
 
@@ -32,8 +34,7 @@ const (
 	// Another loop joins when each has joinBacklog of work waiting, and one leaves when the rest would each have less than
 	// leaveBacklog. Waking a thread costs as much as several tasks, and more loops make smaller batches.
 	// But a write waits out that backlog at each of its hops. See journal/loops-and-cores.md.
-	joinBacklog  = 120 * time.Microsecond
-	leaveBacklog = 20 * time.Microsecond
+	firstJoinBacklog = 120 * time.Microsecond
 
 	// A loop is counted on to come back for more work until its task has run for slowTask. After stuckTask it
 	// is replaced. The watchdog looks for that when no loop has taken a task for up to watchdogInterval.
@@ -42,6 +43,8 @@ const (
 	// A loop yields after each pass while processors are scarce, and otherwise this often. That wakes
 	// another thread, but so would Go, by preempting the loop after 10 ms.
 	yieldInterval = 5 * time.Millisecond
+
+	offerInterval = 100 * time.Microsecond
 )
 
 // Group is the loops of one process, and the tasks that they share.
@@ -74,8 +77,9 @@ type loop struct {
 	stuck     bool          // Group.mu guards it.
 
 	// These are its own.
-	detached  bool // It is a loop no longer.
-	yieldedAt time.Time
+	detached     bool // It is a loop no longer.
+	yieldedAt    time.Time
+	offersCoreAt time.Time
 }
 
 func (l *loop) isAtWork() bool { return !l.stuck && l.busySince.Load() != 0 }
@@ -106,6 +110,9 @@ type driver interface {
 	mayStandBy(loops int) bool
 	standBy(*loop)
 	recall(*loop)
+
+	// offerCore lets any thread run that the kernel has queued behind the caller's.
+	offerCore()
 
 	// processorsAreScarce reports whether goroutines may be waiting for the loops' processors.
 	processorsAreScarce() bool
@@ -215,7 +222,8 @@ func (g *Group) clearStuckLocked(l *loop) {
 func (g *Group) runBatchLocked(l *loop, now time.Time) time.Time {
 	l.busySince.Store(g.sinceEpoch(now))
 	g.keepWatchLocked(now)
-	if lively := g.livelyLocked(); lively < g.allowedLoops() && g.ready.demand() > time.Duration(lively)*joinBacklog {
+	hasCompany := g.livelyLocked() > 1
+	if lively := g.livelyLocked(); lively < g.allowedLoops() && g.ready.demand() > time.Duration(lively)*joinBacklog(lively) {
 		g.unlockAndAddLoop()
 	} else {
 		g.mu.Unlock()
@@ -234,6 +242,11 @@ func (g *Group) runBatchLocked(l *loop, now time.Time) time.Time {
 		}
 	}
 	l.busySince.Store(0)
+	if hasCompany && !l.detached && !now.Before(l.offersCoreAt) && experiment.Built && cede.On() {
+		began := now
+		now = g.offerCore(l, now)
+		took += min(now.Sub(began), watchdogInterval)
+	}
 	g.mu.Lock()
 	g.clearStuckLocked(l)
 	g.ready.noteTime(tasks, typical)
@@ -241,6 +254,18 @@ func (g *Group) runBatchLocked(l *loop, now time.Time) time.Time {
 	clear(l.batch.tasks[:])
 	return now
 }
+
+// offerCore comes between two batches, when the loop holds nothing that others wait for. On a busy machine Linux stops looking for an idle core.
+// It queues a waking thread behind a loop, and switches between the two only at its next tick, perhaps in the middle of a task.
+func (g *Group) offerCore(l *loop, began time.Time) (now time.Time) {
+	g.driver.offerCore()
+	now = time.Now()
+	l.offersCoreAt = now.Add(pauseAfterOffer(now.Sub(began)))
+	return now
+}
+
+// pauseAfterOffer keeps a thread that never gives the core back from getting more than a fifth of the loop's time that way.
+func pauseAfterOffer(took time.Duration) time.Duration { return max(offerInterval, 4*took) }
 
 // nextPassLocked follows the last task of a pass. It begins another, and reports whether the loop is still needed.
 func (g *Group) nextPassLocked(l *loop, now time.Time) (_ time.Time, stays bool) {
@@ -266,7 +291,7 @@ func (g *Group) nextPassLocked(l *loop, now time.Time) (_ time.Time, stays bool)
 	switch {
 	case g.replacesStuckLocked():
 		return now, true
-	case others > 0 && g.ready.demand() < time.Duration(others)*leaveBacklog, others > 0 && g.livelyLocked() > g.allowedLoops():
+	case others > 0 && g.ready.demand() < time.Duration(others)*leaveBacklog(others), others > 0 && g.livelyLocked() > g.allowedLoops():
 		return g.standByLocked(l, now)
 	case !g.ready.isEmpty(), hadEvents && g.driver.processorsAreScarce(): // The events have woken goroutines.
 		return now, true
@@ -300,6 +325,9 @@ func (g *Group) standByLocked(l *loop, now time.Time) (_ time.Time, recalled boo
 // pollLocked gathers events and timers without the lock, and begins a pass.
 func (g *Group) pollLocked(now time.Time, sleep bool) (_ time.Time, hadEvents bool) {
 	g.polling, g.sleeping = true, sleep
+	if experiment.Built && overlap.On() {
+		g.ready.began = now
+	}
 	g.mu.Unlock()
 	if sleep {
 		g.driver.sleep(now)
@@ -319,7 +347,7 @@ func (g *Group) pollLocked(now time.Time, sleep bool) (_ time.Time, hadEvents bo
 
 // awaitPollLocked spins while another loop polls, which takes less time than to leave and be started again.
 func (g *Group) awaitPollLocked(began time.Time) (now time.Time, stays bool) {
-	const longest = 30 * time.Microsecond
+	longest := 30 * time.Microsecond
 	const mostSpins = 1000 // Virtual time stands still meanwhile.
 	pass := g.ready.pass.Load()
 	g.mu.Unlock()
@@ -336,7 +364,11 @@ func (g *Group) replacesStuckLocked() bool { return g.livelyLocked() <= g.stuck 
 
 func (g *Group) yieldLocked(l *loop) time.Time {
 	g.mu.Unlock()
-	runtime.Gosched()
+	if experiment.Built && inPlace.On() && !g.driver.processorsAreScarce() {
+		host.YieldInPlace()
+	} else {
+		runtime.Gosched()
+	}
 	now := time.Now()
 	g.mu.Lock()
 	l.yieldedAt = now
@@ -393,4 +425,39 @@ func (g *Group) markStuckLocked(now time.Time, after time.Duration) (found bool)
 		}
 	}
 	return found
+}
+
+var (
+	cede       = experiment.New("cede")
+	overlap    = experiment.New("overlap")
+	inPlace    = experiment.New("in-place")
+	joinLate   = experiment.New("join-late")
+	joinLater  = experiment.New("join-later")
+	leaveEarly = experiment.New("leave-early")
+	longPass   = experiment.New("long-pass")
+)
+
+func joinBacklog(loops int) time.Duration {
+	d := firstJoinBacklog
+	if experiment.Built && joinLate.On() {
+		d += time.Duration(min(loops-1, 5)) * 60 * time.Microsecond
+	}
+	if experiment.Built && joinLater.On() {
+		d += time.Duration(min(loops-1, 5)) * 100 * time.Microsecond
+	}
+	return d
+}
+
+func leaveBacklog(loops int) time.Duration {
+	if experiment.Built && leaveEarly.On() {
+		return joinBacklog(loops) / 5
+	}
+	return 20 * time.Microsecond
+}
+
+func passLimit() time.Duration {
+	if experiment.Built && longPass.On() {
+		return 2 * maxPass
+	}
+	return maxPass
 }

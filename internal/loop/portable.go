@@ -22,6 +22,7 @@ func (*portable) mayStandBy(int) bool       { return false }
 func (*portable) standBy(*loop)             {}
 func (*portable) recall(*loop)              {}
 func (*portable) sleep(time.Time)           {}
+func (*portable) offerCore()                {}
 func (*portable) interrupt()                {}
 
 func (p *portable) rest(now, until time.Time) (sleep bool) {

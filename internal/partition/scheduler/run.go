@@ -4,17 +4,29 @@ import (
 	"time"
 
 	"strake/internal/admission"
+	"strake/internal/experiment"
 	"strake/internal/loop"
+	"strake/internal/prefetch"
 )
 
-// turnsPerRun is how many tasks of one flow run before the other tasks of the pass.
-const turnsPerRun = 32
+const (
+	ticketsPerRunner = 8
+
+	// turnsPerRun is how many tasks a runner runs before the other tasks of the pass, while their flows have more.
+	turnsPerRun = 32
+)
 
 // runner puts one command after another on the loops. It is no part of a ticket, which its task may give up before it returns.
 type runner struct {
 	loop.Task
-	ticket *Ticket
-	stack  admission.Permit // Held once it has detached.
+	line *line
+
+	// A ring. The line's lock guards it until the runner starts.
+	first, count int
+	tickets      [ticketsPerRunner]*Ticket
+	uses         [ticketsPerRunner][2]prefetch.Region
+
+	stack admission.Permit // Held once it has detached.
 
 	hasTurn bool // It must pass on the turn of flow.
 	flow    uint64
@@ -26,31 +38,55 @@ func (s *Scheduler) newRunner() any {
 	return r
 }
 
-func (t *Ticket) wakeRunner(hasTurn bool) {
-	r := t.scheduler.runners.Get().(*runner)
-	r.ticket, r.hasTurn, r.flow = t, hasTurn, t.work.Flow
-	r.Wake()
+// start does nothing if r is nil.
+func (r *runner) start() {
+	if r != nil {
+		r.Wake()
+	}
+}
+
+func (r *runner) add(t *Ticket) {
+	i := (r.first + r.count) % ticketsPerRunner
+	r.tickets[i], r.uses[i] = t, t.uses
+	r.count++
+}
+
+func (r *runner) take() (t *Ticket) {
+	t, r.tickets[r.first] = r.tickets[r.first], nil
+	r.first, r.count = (r.first+1)%ticketsPerRunner, r.count-1
+	return t
+}
+
+// fetchNext asks for the memory of the ticket that take would return.
+func (r *runner) fetchNext() {
+	if r.count > 0 && experiment.Built && fetchJobs.On() {
+		r.uses[r.first][0].Fetch()
+		r.uses[r.first][1].Fetch()
+	}
 }
 
 // Run implements loop.Runner.
 func (r *runner) Run(time.Time) {
-	t, s := r.ticket, r.ticket.scheduler
-	for turns := 0; t != nil && turns < turnsPerRun; turns++ {
+	r.line.close(r)
+	r.fetchNext()
+	s := r.tickets[r.first].scheduler
+	for turns := 0; r.count > 0 && turns < turnsPerRun; turns++ {
+		t := r.take()
+		r.fetchNext()
 		r.runTask(t)
-		t = r.nextInTurn(s)
+		r.passTurn()
 	}
-	if t != nil { // All the flow's tasks wait for this one, so it does not queue behind others.
-		r.ticket = t
+	if r.count > 0 { // All the tasks of a flow wait for one of these, so they do not queue behind others.
 		r.WakeIn(loop.Receive)
 		return
 	}
-	r.ticket = nil
+	r.first = 0
 	r.stack.Release()
 	s.runners.Put(r)
 }
 
 func (r *runner) runTask(t *Ticket) {
-	t.runner = r
+	t.runner, r.hasTurn, r.flow = r, t.inTurn, t.work.Flow
 	if t.work.Class == admission.Bulk && t.Detach() != nil { // Even copying a large request would hold up a pass.
 		t.task.Refuse(errOverloaded)
 	} else {
@@ -58,11 +94,13 @@ func (r *runner) runTask(t *Ticket) {
 	}
 }
 
-func (r *runner) nextInTurn(s *Scheduler) *Ticket {
-	if !r.hasTurn {
-		return nil
+func (r *runner) passTurn() {
+	if r.hasTurn {
+		r.hasTurn = false
+		if next := r.line.passTurn(r.flow); next != nil {
+			r.add(next)
+		}
 	}
-	return s.lanes.next(r.flow)
 }
 
 // Detach must come before a task's Run waits, or computes for long. The task then has its goroutine to itself.
@@ -77,10 +115,10 @@ func (t *Ticket) Detach() (err error) {
 	if err != nil {
 		return errOverloaded
 	}
-	if next := r.nextInTurn(t.scheduler); next != nil {
-		next.wakeRunner(true)
+	t.runner = nil
+	for r.passTurn(); r.count > 0; {
+		r.line.assign(r.take())
 	}
-	t.runner, r.hasTurn = nil, false
 	r.Detach()
 	return nil
 }

@@ -30,8 +30,15 @@ func TestTasksTakeTurnsInOrderAndOneThatDetachesHoldsUpNone(t *testing.T) {
 			}))
 		}
 		synctest.Wait()
-		if len(order) != tasks || !slices.IsSorted(order) || len(s.lanes.byFlow) > 0 {
-			t.Errorf("they ran in the order %v, and %d lanes are left", order, len(s.lanes.byFlow))
+		if len(order) != tasks || !slices.IsSorted(order) || lanesOf(s) > 0 {
+			t.Errorf("they ran in the order %v, and %d lanes are left", order, lanesOf(s))
 		}
 	})
+}
+
+func lanesOf(s *Scheduler) (lanes int) {
+	for i := range s.lines {
+		lanes += len(s.lines[i].lanes)
+	}
+	return lanes
 }
