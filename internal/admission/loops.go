@@ -3,17 +3,19 @@ package admission
 import (
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/host"
 	"strake/internal/loop"
 	"strake/internal/wait"
 )
 
-// While processors are idle, the loops are given rounds until each has feedDelay of work waiting, but only so many in a pass.
 const (
+	// The loops are given rounds until each has feedDelay of work waiting, but only so many in a pass.
 	feedDelay     = time.Millisecond
 	maxFeedRounds = 8
-	lendDelay     = 4 * time.Millisecond
+
+	// While all that waits would take less than lendDelay, it is all let through. No order could spare anybody
+	// more than that, and going through the fair queue makes a request 2 to 4% dearer. See journal/lines-and-loans.md.
+	lendDelay = 3 * time.Millisecond
 )
 
 // Follow ties the rounds to the loops too, in whose queue a backlog would likewise delay everything alike.
@@ -48,20 +50,19 @@ func (f *follower) awaitTurnover() {
 	}
 }
 
-// feed hands out rounds while a processor is idle, and otherwise leaves that to the dispatcher. The dispatcher waits
-// for the loops' queue to empty, and loops join only for a backlog, so by itself it would leave most of a large machine idle.
+// feed hands out rounds, unless goroutines are piling up for the processors. The dispatcher gives only one each time the loops'
+// queue has turned over, however many loops there are, so by itself it would leave a large machine short of work.
 func (f *follower) feed(now time.Time) {
 	c := f.controller
 	if !c.wantsRound() {
 		return
 	}
-	lends := experiment.Built && lend.On()
-	if lends && f.processors.AreBacklogged() || !lends && !f.processors.AnyIdle() {
+	if f.processors.AreBacklogged() {
 		c.wakeDispatcher()
 		return
 	}
 	for rounds := 0; rounds < maxFeedRounds && c.wantsRound(); rounds++ {
-		if delay := f.loops.Delay(); delay >= feedDelay && !(lends && delay+c.queueDelay() < lendDelay) {
+		if delay := f.loops.Delay(); delay >= feedDelay && delay+c.queueDelay() >= lendDelay {
 			c.wakeDispatcher() // The backlog may never end, if it is of requests that have yet to ask for their turns.
 			break
 		}
@@ -72,5 +73,3 @@ func (f *follower) feed(now time.Time) {
 		f.feeder.Wake()
 	}
 }
-
-var lend = experiment.New("lend")

@@ -70,6 +70,7 @@ type Epoll struct {
 	watchdog int // A timerfd, which is in Go's poller and not in the set.
 	started  time.Time
 	polledAt atomic.Int64 // Since started.
+	most     atomic.Int32 // As in limit.
 
 	processors processors
 	parking    *parking
@@ -115,7 +116,9 @@ func newEpoll(g *Group) (*Epoll, error) {
 			_, _ = file.Read(expirations[:]) // The file is never closed.
 		}
 	}()
-	return &Epoll{group: g, set: set, bell: bell, alarm: alarm, watchdog: watchdog, parking: parking, limit: loopLimit{loops: g.maxLoops, most: g.maxLoops}, started: time.Now()}, nil
+	e := &Epoll{group: g, set: set, bell: bell, alarm: alarm, watchdog: watchdog, parking: parking, limit: loopLimit{loops: g.maxLoops, most: g.maxLoops}, started: time.Now()}
+	e.most.Store(int32(g.maxLoops))
+	return e, nil
 }
 
 // growDescriptorTable makes room for many connections now. The kernel otherwise doubles
@@ -176,13 +179,9 @@ func (e *Epoll) poll(now time.Time) (any bool) {
 
 func (e *Epoll) reviewLimit(now time.Time) {
 	if g := e.group; e.limit.isDue(now) {
+		e.limit.most = min(g.maxLoops, runtime.GOMAXPROCS(0)) // A program may lower that after it has first used its loops.
+		e.most.Store(int32(e.limit.most))
 		e.limit.review(loopUsage{now, time.Duration(g.inTasks.Load()), host.ProcessTime()})
-		if most := runtime.GOMAXPROCS(0); most != e.limit.most {
-			e.limit.most, e.limit.loops = most, min(most, e.limit.loops)
-			g.mu.Lock()
-			g.maxLoops = most
-			g.mu.Unlock()
-		}
 		g.lacksCores.Store(int32(g.maxLoops - e.limit.loops))
 	}
 }
@@ -268,7 +267,7 @@ func (e *Epoll) processorsAreScarce() bool { return e.processors.scarce.Load() }
 func (e *Epoll) mayKeepProcessor() bool { return !e.processorsAreScarce() && !host.IsPlainRuntime() }
 
 func (e *Epoll) mayStandBy(loops int) bool {
-	return loops+spareProcessors <= e.group.maxLoops && e.mayKeepProcessor()
+	return loops+spareProcessors <= int(e.most.Load()) && e.mayKeepProcessor()
 }
 
 func (*Epoll) standBy(l *loop) {

@@ -25,16 +25,12 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"strake/internal/experiment"
-	"strake/internal/host"
 	"strake/internal/wait"
 )
 
 const (
-	// Another loop joins when each has joinBacklog of work waiting, and one leaves when the rest would each have less than
-	// leaveBacklog. Waking a thread costs as much as several tasks, and more loops make smaller batches.
-	// But a write waits out that backlog at each of its hops. See journal/loops-and-cores.md.
-	firstJoinBacklog = 120 * time.Microsecond
+	// A loop leaves when the rest would each have less than this part of joinBacklog.
+	leaveDivisor = 5
 
 	// A loop is counted on to come back for more work until its task has run for slowTask. After stuckTask it
 	// is replaced. The watchdog looks for that when no loop has taken a task for up to watchdogInterval.
@@ -44,8 +40,17 @@ const (
 	// another thread, but so would Go, by preempting the loop after 10 ms.
 	yieldInterval = 5 * time.Millisecond
 
+	// One of several loops offers its core to other threads this often. See offerCore.
 	offerInterval = 100 * time.Microsecond
 )
+
+// joinBacklog is how much work each of so many loops must have waiting for another to join. A write waits that out at each of its
+// hops, so the first few join readily. But more loops make smaller batches, and on a busy machine
+// they share cores with the others, and slow those down. See journal/what-a-core-is-worth.md.
+func joinBacklog(loops int) time.Duration {
+	const few, least, step, most = 3, 120 * time.Microsecond, 160 * time.Microsecond, 760 * time.Microsecond
+	return min(least+time.Duration(max(0, loops-few))*step, most)
+}
 
 // Group is the loops of one process, and the tasks that they share.
 type Group struct {
@@ -222,8 +227,8 @@ func (g *Group) clearStuckLocked(l *loop) {
 func (g *Group) runBatchLocked(l *loop, now time.Time) time.Time {
 	l.busySince.Store(g.sinceEpoch(now))
 	g.keepWatchLocked(now)
-	hasCompany := g.livelyLocked() > 1
-	if lively := g.livelyLocked(); lively < g.allowedLoops() && g.ready.demand() > time.Duration(lively)*joinBacklog(lively) {
+	lively := g.livelyLocked()
+	if lively < g.allowedLoops() && g.ready.demand() > time.Duration(lively)*joinBacklog(lively) {
 		g.unlockAndAddLoop()
 	} else {
 		g.mu.Unlock()
@@ -241,12 +246,12 @@ func (g *Group) runBatchLocked(l *loop, now time.Time) time.Time {
 			tasks, took, typical = tasks+1, took+min(spent, watchdogInterval), typical+min(spent, stuckTask)
 		}
 	}
-	l.busySince.Store(0)
-	if hasCompany && !l.detached && !now.Before(l.offersCoreAt) && experiment.Built && cede.On() {
+	if lively > 1 && !l.detached && !now.Before(l.offersCoreAt) {
 		began := now
 		now = g.offerCore(l, now)
 		took += min(now.Sub(began), watchdogInterval)
 	}
+	l.busySince.Store(0)
 	g.mu.Lock()
 	g.clearStuckLocked(l)
 	g.ready.noteTime(tasks, typical)
@@ -258,6 +263,7 @@ func (g *Group) runBatchLocked(l *loop, now time.Time) time.Time {
 // offerCore comes between two batches, when the loop holds nothing that others wait for. On a busy machine Linux stops looking for an idle core.
 // It queues a waking thread behind a loop, and switches between the two only at its next tick, perhaps in the middle of a task.
 func (g *Group) offerCore(l *loop, began time.Time) (now time.Time) {
+	l.busySince.Store(g.sinceEpoch(began)) // If it is kept waiting, the others do not count on it.
 	g.driver.offerCore()
 	now = time.Now()
 	l.offersCoreAt = now.Add(pauseAfterOffer(now.Sub(began)))
@@ -291,7 +297,7 @@ func (g *Group) nextPassLocked(l *loop, now time.Time) (_ time.Time, stays bool)
 	switch {
 	case g.replacesStuckLocked():
 		return now, true
-	case others > 0 && g.ready.demand() < time.Duration(others)*leaveBacklog(others), others > 0 && g.livelyLocked() > g.allowedLoops():
+	case others > 0 && g.ready.demand() < time.Duration(others)*joinBacklog(others)/leaveDivisor, others > 0 && g.livelyLocked() > g.allowedLoops():
 		return g.standByLocked(l, now)
 	case !g.ready.isEmpty(), hadEvents && g.driver.processorsAreScarce(): // The events have woken goroutines.
 		return now, true
@@ -325,9 +331,7 @@ func (g *Group) standByLocked(l *loop, now time.Time) (_ time.Time, recalled boo
 // pollLocked gathers events and timers without the lock, and begins a pass.
 func (g *Group) pollLocked(now time.Time, sleep bool) (_ time.Time, hadEvents bool) {
 	g.polling, g.sleeping = true, sleep
-	if experiment.Built && overlap.On() {
-		g.ready.began = now
-	}
+	g.ready.began = now // A poll can take as long as many tasks, so the other loops go on with any that the pass has left.
 	g.mu.Unlock()
 	if sleep {
 		g.driver.sleep(now)
@@ -347,7 +351,7 @@ func (g *Group) pollLocked(now time.Time, sleep bool) (_ time.Time, hadEvents bo
 
 // awaitPollLocked spins while another loop polls, which takes less time than to leave and be started again.
 func (g *Group) awaitPollLocked(began time.Time) (now time.Time, stays bool) {
-	longest := 30 * time.Microsecond
+	const longest = 30 * time.Microsecond
 	const mostSpins = 1000 // Virtual time stands still meanwhile.
 	pass := g.ready.pass.Load()
 	g.mu.Unlock()
@@ -364,11 +368,7 @@ func (g *Group) replacesStuckLocked() bool { return g.livelyLocked() <= g.stuck 
 
 func (g *Group) yieldLocked(l *loop) time.Time {
 	g.mu.Unlock()
-	if experiment.Built && inPlace.On() && !g.driver.processorsAreScarce() {
-		host.YieldInPlace()
-	} else {
-		runtime.Gosched()
-	}
+	runtime.Gosched()
 	now := time.Now()
 	g.mu.Lock()
 	l.yieldedAt = now
@@ -425,39 +425,4 @@ func (g *Group) markStuckLocked(now time.Time, after time.Duration) (found bool)
 		}
 	}
 	return found
-}
-
-var (
-	cede       = experiment.New("cede")
-	overlap    = experiment.New("overlap")
-	inPlace    = experiment.New("in-place")
-	joinLate   = experiment.New("join-late")
-	joinLater  = experiment.New("join-later")
-	leaveEarly = experiment.New("leave-early")
-	longPass   = experiment.New("long-pass")
-)
-
-func joinBacklog(loops int) time.Duration {
-	d := firstJoinBacklog
-	if experiment.Built && joinLate.On() {
-		d += time.Duration(min(loops-1, 5)) * 60 * time.Microsecond
-	}
-	if experiment.Built && joinLater.On() {
-		d += time.Duration(min(loops-1, 5)) * 100 * time.Microsecond
-	}
-	return d
-}
-
-func leaveBacklog(loops int) time.Duration {
-	if experiment.Built && leaveEarly.On() {
-		return joinBacklog(loops) / 5
-	}
-	return 20 * time.Microsecond
-}
-
-func passLimit() time.Duration {
-	if experiment.Built && longPass.On() {
-		return 2 * maxPass
-	}
-	return maxPass
 }

@@ -27,7 +27,7 @@ func (l *loopLimit) review(u loopUsage) {
 	case wanted > had+had/10:
 		l.loops = max(min(l.loops-1, int(wanted/elapsed)), l.most/2, min(2, l.most))
 	case wanted <= had+had/50:
-		l.loops = min(l.loops+int(elapsed/limitInterval), l.most)
+		l.loops += int(elapsed / limitInterval)
 	}
-	l.last = u
+	l.loops, l.last = min(l.loops, l.most), u
 }

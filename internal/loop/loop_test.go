@@ -305,6 +305,45 @@ func TestLoopsAreLimitedOnlyWhileTheyWaitForCores(t *testing.T) {
 	}
 }
 
+func TestLoopsKeepToFewerProcessorsAtOnce(t *testing.T) {
+	limit := loopLimit{loops: 32, most: 8}
+	if limit.review(loopUsage{at: time.Time{}.Add(limitInterval), inTasks: 105, processor: 100}); limit.loops != 8 {
+		t.Errorf("%d loops have %d processors", limit.loops, limit.most)
+	}
+}
+
+// greedyNeighbour keeps each core that it is offered for a tick of the kernel's.
+type greedyNeighbour struct {
+	driver
+	offers *atomic.Int32
+}
+
+func (n greedyNeighbour) offerCore() {
+	n.offers.Add(1)
+	time.Sleep(4 * time.Millisecond)
+}
+
+func TestLoopsThatOfferTheirCoresLoseLittleToAGreedyNeighbour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tasks, loops, taskTime = 8000, 4, 100 * time.Microsecond
+		g, start, offers := New(), time.Now(), new(atomic.Int32)
+		g.maxLoops, g.driver = loops, greedyNeighbour{g.driver, offers}
+		var all sync.WaitGroup
+		all.Add(tasks)
+		for range tasks {
+			newTask(g, Work, func() {
+				time.Sleep(taskTime)
+				all.Done()
+			}).Wake()
+		}
+		all.Wait()
+		if took, least := time.Since(start), tasks*taskTime/loops; took > least*3/2 || offers.Load() == 0 {
+			t.Errorf("with %d offers the backlog took %v, and %d loops need %v", offers.Load(), took, loops, least)
+		}
+		time.Sleep(time.Second) // For the last offers.
+	})
+}
+
 func TestNoTaskWaitsForOneOfItsBatchThatHasDetached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, start := New(), time.Now()

@@ -146,7 +146,7 @@ func (q *runQueue) take(b *batch, loops int, now time.Time) bool {
 }
 
 func (q *runQueue) hasHadItsTurn(stage Stage, now time.Time) bool {
-	return stage.isOfRequests() && q.taken[stage] >= minTasks && now.Sub(q.began) >= passLimit()
+	return stage.isOfRequests() && q.taken[stage] >= minTasks && now.Sub(q.began) >= maxPass
 }
 
 // putBack returns the tasks that have not been claimed to the head of the queue.

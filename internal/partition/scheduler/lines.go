@@ -3,11 +3,8 @@ package scheduler
 import (
 	"golang.org/x/sys/cpu"
 
-	"strake/internal/experiment"
 	"strake/internal/wait"
 )
-
-var inLines, fetchJobs = experiment.New("lines"), experiment.New("fetch-jobs")
 
 // lineCount is so many that a server's busy ranges seldom share a line.
 const lineCount = 64
@@ -51,7 +48,8 @@ func (l *line) assignLocked(t *Ticket) (fresh *runner) {
 		fresh = t.scheduler.runners.Get().(*runner)
 		fresh.line, l.open = l, fresh
 	}
-	if l.open.add(t); l.open.count == ticketsPerRunner || !(experiment.Built && inLines.On()) {
+	l.open.add(t)
+	if l.open.count == ticketsPerRunner {
 		l.open = nil
 	}
 	return fresh

@@ -1,9 +1,11 @@
 package scheduler
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"strake/internal/admission"
 	"strake/internal/loop"
@@ -41,4 +43,23 @@ func lanesOf(s *Scheduler) (lanes int) {
 		lanes += len(s.lines[i].lanes)
 	}
 	return lanes
+}
+
+func TestTasksThatShareARunnerAllRunThoughEachDetaches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tasks = 3*ticketsPerRunner + 1
+		loops := loop.New()
+		s, crowd, began := New(loops, admission.New(), maxPoolBytes), &blocking{t: t}, time.Now()
+		var starter loop.Task // The only loop is running this, so no runner starts meanwhile.
+		starter.Init(loops, loop.Receive, loop.Func(func(time.Time) {
+			for i := range tasks {
+				ticket := must.Get(s.enter(request(fmt.Sprint("account/", i%5), 1)))
+				ticket.start(blockingTask{crowd, &ticket}, i%2 == 0)
+			}
+		}))
+		starter.Wake()
+		if synctest.Wait(); crowd.begun.Load() != tasks || lanesOf(s) > 0 || time.Since(began) > 0 {
+			t.Errorf("%d of %d have begun after %v, and %d lanes are left", crowd.begun.Load(), tasks, time.Since(began), lanesOf(s))
+		}
+	})
 }

@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"strake/internal/admission"
-	"strake/internal/experiment"
 	"strake/internal/loop"
-	"strake/internal/prefetch"
 )
 
 const (
@@ -24,7 +22,6 @@ type runner struct {
 	// A ring. The line's lock guards it until the runner starts.
 	first, count int
 	tickets      [ticketsPerRunner]*Ticket
-	uses         [ticketsPerRunner][2]prefetch.Region
 
 	stack admission.Permit // Held once it has detached.
 
@@ -46,8 +43,7 @@ func (r *runner) start() {
 }
 
 func (r *runner) add(t *Ticket) {
-	i := (r.first + r.count) % ticketsPerRunner
-	r.tickets[i], r.uses[i] = t, t.uses
+	r.tickets[(r.first+r.count)%ticketsPerRunner] = t
 	r.count++
 }
 
@@ -57,23 +53,12 @@ func (r *runner) take() (t *Ticket) {
 	return t
 }
 
-// fetchNext asks for the memory of the ticket that take would return.
-func (r *runner) fetchNext() {
-	if r.count > 0 && experiment.Built && fetchJobs.On() {
-		r.uses[r.first][0].Fetch()
-		r.uses[r.first][1].Fetch()
-	}
-}
-
 // Run implements loop.Runner.
 func (r *runner) Run(time.Time) {
 	r.line.close(r)
-	r.fetchNext()
 	s := r.tickets[r.first].scheduler
 	for turns := 0; r.count > 0 && turns < turnsPerRun; turns++ {
-		t := r.take()
-		r.fetchNext()
-		r.runTask(t)
+		r.runTask(r.take())
 		r.passTurn()
 	}
 	if r.count > 0 { // All the tasks of a flow wait for one of these, so they do not queue behind others.
