@@ -43,3 +43,10 @@ Gathering needs no new mechanism on the request's path. From 30 owners to 4, at 
 ## What went wrong
 
 Two sets of these runs never began. The first asked for too short a run for its slots, and had been rehearsed with other flags. In the second the machines' clocks differed by more than the 5 ms that an experiment allowed, whatever its slots. It now allows a twentieth of a slot.
+
+## Two more questions for real machines
+
+In a run of the whole timetable on ten machines whose hosts took a quarter of their time, half of the slow requests had waited longest for credit, and a third of the reads were confirmed by their owners.
+An owner of 2,000 requests/s needs eight times the credit of one with 250. So does its budget mistake jitter for a queue, and do routers give up on stamps too soon? Ten machines can tell, with a switch for each.
+
+And the surge on ten machines is 3,000 requests/s, which saturates no owner. Thirty are the fewest on which it does, so one run on those must show whether gathered owners survive it, before 200 are borrowed.

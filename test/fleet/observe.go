@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"net"
 	"os"
 	"slices"
 	"strconv"
@@ -62,7 +63,8 @@ func segmentsSent(counters string) (sent int64) {
 	return sent
 }
 
-// trace keeps the slowest requests of each phase at this machine's front-ends. One that has been stopped does not answer, which is no error.
+// trace keeps the slowest requests of each phase at this machine's front-ends, but for the checkers', many of which have long work to do.
+// One that has been stopped does not answer, which is no error.
 func (m *machine) trace(ctx context.Context, r *record) error {
 	frontends := where(m.nodes, func(n admin.Node) bool { return n.Has(admin.Frontend) })
 	if len(frontends) == 0 {
@@ -74,12 +76,14 @@ func (m *machine) trace(ctx context.Context, r *record) error {
 	ctx, cancel := context.WithDeadline(ctx, m.time(m.duration+traceLingers))
 	defer cancel()
 	poll := admin.NewFrontends(m.client.Endpoint, m.client.Cluster.Nodes, frontends).Watch(traffic.Filter{SlowerThan: traceOver})
+	checker, _ := net.LookupHost(m.hosts.Checker) // Without it, theirs are kept too.
 	r.Traces = map[string][]traffic.Record{}
 	for range wait.Beats(ctx, tracePause) {
 		records, _ := poll(ctx)
 		for _, traced := range records {
 			at := traced.Time.Time().Sub(m.time(0))
-			if i := slices.IndexFunc(m.phases(), func(p phase) bool { return p.has(at) }); i >= 0 {
+			i := slices.IndexFunc(m.phases(), func(p phase) bool { return p.has(at) })
+			if i >= 0 && (slices.Contains(m.hosts.Generators, m.hosts.Checker) || !slices.Contains(checker, traced.Client)) {
 				name := m.phases()[i].name
 				r.Traces[name] = traffic.Slowest(append(r.Traces[name], traced), maxTraces)
 			}

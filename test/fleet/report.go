@@ -15,6 +15,7 @@ import (
 	"strake/internal/tools/bench"
 	"strake/internal/tools/chaos"
 	"strake/internal/traffic"
+	"strake/test/rangelog"
 )
 
 const shownSlowest = 5 // In each phase.
@@ -31,6 +32,7 @@ func (o outcome) print(w io.Writer) {
 	o.printLatencies(w)
 	o.printCosts(w)
 	o.printCounts(w)
+	o.printAims(w)
 	for _, p := range o.phases() {
 		o.printSlowest(w, p)
 	}
@@ -77,6 +79,20 @@ func (o outcome) printCosts(w io.Writer) {
 	table.Flush()
 }
 
+// printAims shows the figures that are to be lower than a pass needs.
+func (o outcome) printAims(w io.Writer) {
+	const gapMs, changes, cpuMicros = 2000, 300, 500
+	var cpu time.Duration
+	for _, u := range o.usage {
+		cpu += u[len(u)-1].CPU - u[0].CPU
+	}
+	changed := slices.DeleteFunc(slices.Clone(o.events), func(e rangelog.Event) bool {
+		return !phase{to: o.duration}.has(e.At.Sub(o.began())) || !slices.Contains([]string{"split", "merge", "move"}, e.Kind)
+	})
+	fmt.Fprintf(w, "\nThe gap was %.0f ms, and the aim is %d. There were %d splits, merges and moves, and the aim is %d. A request took %d us, and the aim is %d.\n",
+		o.shown().Stages[0].Summary.Gap, gapMs, len(changed), changes, cpu.Microseconds()/max(1, o.all.Stages[0].Summary.All.Requests), cpuMicros)
+}
+
 // shownCounters are without the prefix strake_ and the suffix _total.
 var shownCounters = []string{
 	"partition_commands", "extent_appends", "extent_journal_syncs", "extent_reads", "router_resent_commands", "router_owner_confirmed_reads",
@@ -108,11 +124,30 @@ func (o outcome) printSlowest(w io.Writer, p phase) {
 	from, to := p.seconds()
 	fmt.Fprintf(w, "\nThe phase %q:\n", p.name)
 	o.shown().Stages[0].WriteSlowest(w, from, to, shownSlowest)
-	fmt.Fprintf(w, "The front-ends kept %d traces of over %v.\n", len(o.traces[p.name]), traceOver)
+	fmt.Fprintf(w, "The front-ends kept %d traces of over %v. The commonest owners and longest stages were %s.\n", len(o.traces[p.name]), traceOver, commonest(o.traces[p.name]))
 	for _, r := range traffic.Slowest(o.traces[p.name], shownSlowest) {
 		fmt.Fprintf(w, "  at %.2f s, %.0f ms, %s %q, %d, from %s to %s, range %d: %s\n", r.Time.Time().Sub(o.began()).Seconds(), r.Millis,
 			r.Operation, r.Path, r.Status, r.Frontend, cmp.Or(r.Owner, "no owner"), r.Range, longStages(r))
 	}
+}
+
+func commonest(traces []traffic.Record) string {
+	counts := map[string]int{}
+	for _, r := range traces {
+		longest := ""
+		for stage, ms := range r.StageMillis {
+			if ms > r.StageMillis[longest] {
+				longest = stage
+			}
+		}
+		counts[cmp.Or(r.Owner, "no owner")+" "+longest]++
+	}
+	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+	names = names[:min(len(names), 2*shownSlowest)]
+	for i, name := range names {
+		names[i] = fmt.Sprintf("%s (%d)", name, counts[name])
+	}
+	return cmp.Or(strings.Join(names, ", "), "none")
 }
 
 // longStages names those that took at least a tenth of the time.
