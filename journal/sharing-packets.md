@@ -49,4 +49,13 @@ Two sets of these runs never began. The first asked for too short a run for its 
 In a run of the whole timetable on ten machines whose hosts took a quarter of their time, half of the slow requests had waited longest for credit, and a third of the reads were confirmed by their owners.
 An owner of 2,000 requests/s needs eight times the credit of one with 250. So does its budget mistake jitter for a queue, and do routers give up on stamps too soon? Ten machines can tell, with a switch for each.
 
+**Both guesses were wrong.** One switch gave an owner's budget 4 MiB at least, and the other let a stamp be 25 ms late in place of 5. Each row is one run of 72 s at 7,500 requests/s, on other machines than those above. The switches changed a few lines, and are in no commit.
+
+| owners | typical µs, p50 and p99 | the budget's effect on p50 and p99 | the stamps' effect on CPU and p99 |
+| --- | --- | --- | --- |
+| 4 | 842, 14.5, 31 | -2% ±3, -6% ±9 | 0% ±2, +1% ±9 |
+| 2 | 785, 11.4, 26 | -1% ±2, +1% ±7 | +1% ±2, 0% ±8 |
+
+The waits for credit had come in a few single seconds, mostly at an owner that had stalled or whose host had taken over half of its time. Note too that the same load cost 640 µs on one set of machines and 842 on another.
+
 And the surge on ten machines is 3,000 requests/s, which saturates no owner. Thirty are the fewest on which it does, so one run on those must show whether gathered owners survive it, before 200 are borrowed.
