@@ -233,9 +233,32 @@ Few owners and the beat together save two fifths, where we had hoped for two thi
 
 **Splitting from a sealed log had failed earlier,** since every child replayed the whole log. The gap was 20 s with a long log. With a short one it was 2.7 to 5.6 s, against 2.0 to 3.9 without the change.
 
+## Ten and thirty machines, before the seventh run
+
+These ran the whole timetable with the large run's load on each machine: three nodes, one front-end and 750 requests/s, with TLS. The depots began [on few owners](sharing-packets.md). In both, no request failed, both checkers passed, and no range failed over without a fault.
+
+**Ten machines gave a void run.** That was 4955afe5 with [the balancer's budget](budget-for-changes.md). The hosts took about a quarter of all the machines' time, and a third of the generator's. The gap was 1.2 s, p99 was 76 to 156 ms by phase, and the reference program's was 104 at two sick generators.
+
+**Thirty machines failed nothing, but were void too,** since one generator of three lost 44% of its time. It had lost 9% under the reference program, and the two spares had been worse. This was 3a77ff65, at 22,500 requests/s. The reference program's p99 was 50 ms. The table leaves that generator out.
+
+| from | p50 | p99 | p99.9 | the worst second's p99 | the gap | CPU a request | splits and moves | failovers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 15 ms | 52 ms | 88 ms | 88 ms | 0.2 s | 1,080 µs | 9 | 0 |
+| the hot depot | 15 | 57 | 123 | 131 | 0.5 | 1,061 | 31 | 0 |
+| the stalled owner | 16 | 59 | 131 | 344 | 0.6 | 1,127 | 44 | 7 |
+| the lost rack | 15 | 68 | 295 | 410 | 1.0 | 1,091 | 78 | 28 |
+
+- **The cost has hardly fallen, and the aim of 500 µs is far off.** The load began on 11 owners, but by the timed part about 40 served over 100 requests/s each. Ranges that leave a strained machine are dealt out to many servers.
+  A front-end with 960 requests/s and no range took 0.36 to 0.49 of a core, which is about 430 µs a request before any owner has seen it. A node with next to no work took 0.02 to 0.09, and ninety of those are about 200 µs a request. The profiles of both are flat.
+  So 500 µs needs fewer front-ends and fewer nodes for this rate, and not only fewer owners.
+- **The 162 changes would be about 1,000 on 200 machines,** if they grow with the cluster. Most were for strain, or gathered what strain had scattered.
+- **Sick generators are now the likeliest reason not to pass.** Of the sixteen machines with nodes that lost under 10% in the first phase, one lost over 25% in a later one. Of the other seventeen, five did in some phase. So the large run should have about as many spares as generators, and may still be void.
+- The surge here is 9,000 requests/s, and at full size it is 60,000. These runs say little about that.
+
 ## What is left
 
 - No run on 600 nodes has passed. The next should keep the layout of the sixth, and fix its start only once every machine is ready. [The test has since been mended](honest-load.md), and that entry says what it still lacks.
-- The gap of 6.8 s that held only row writes has no explanation.
+- The gap of 6.8 s that held only row writes has no explanation, and did not recur on ten or thirty machines, where no write waited for a flush at all. By reading, a range that is paced earns no tokens while its flush waits for those of its server's other ranges, and a range with forty sorted runs takes no write until a compaction ends. Either would release all its writes at one instant.
+  An owner now logs which of these holds a range's writes, once that has lasted 0.5 s.
 - Under a crowd of large uploads, one can still fail.
 - The first five large clusters and the small one took about 1,220 core-hours.

@@ -79,4 +79,4 @@ The last run's times mean little, but its log shows a fault of Strake's: **the h
 - The lab has no `depots` after a crowd of uploads, which is what left 2,614 ranges, and no resignation at each step of a change.
 - Of the sixth run's causes, the lab has shown only the harm of one stolen machine. The forgiving, the resignation and the needless splits are still to be reproduced, and the gap of 6.8 s in row writes is unexplained.
 - A generator that was sound under the reference program can still fall sick later.
-- The judge's limit on the gap is 5 s, and it only shows the changes to the range map and the cost. The aims are 2 s, 300 changes and 500 µs.
+- The judge's limit on the gap is 5 s, and it only shows how the run stands against the aims of 2 s, 300 changes and 500 µs. Its count of packets includes those of a tunnel, and was 50 to 60 a request on our machines, where loopback gives 13.
