@@ -8,7 +8,7 @@ A trial of 0.8.0 as a platform team would make it found these, each with a scrip
 | --- | --- | --- |
 | The configuration is a read-only mount. | No node starts. | They start, and `certs renew` works. |
 | Five coordinators and an owner restart at new addresses, by `/readyz`, while DNS lags by 30 s. | No write for 15 to 23 s. | At most 0.3 s between writes. Each node is ready after 31 s. |
-| An owner is killed while DNS is silent. | No write for 6.7 s. | At most 0.2 s between writes, in the chart's test. |
+| An owner is killed while DNS is silent. | No write for 6.7 s. | At most 0.3 s between writes, in the chart's test. |
 | A certificate's files are replaced. | Unused after 75 s. | Used within 5 s. |
 | A certificate lasts two days. | Never healthy. | Healthy. |
 
@@ -58,5 +58,5 @@ Programs that renew certificates do so when a third of the life is left. A warni
 
 The configuration's `format` is fixed at 9. Nodes spread the highest that they hear, so a chart that raised it would finalize an upgrade by itself.
 
-`make test-kubernetes` uses the real control plane, and a stand-in for the kubelet. With DNS 8 s behind, and clients that never retry, 1,821 writes and as many reads had no failure while all ten pods were replaced.
-Removing a node failed 4 requests, since the node stops before the Service knows. The first run failed at its last step, because the stand-in had not noticed that finished pods are deleted at once.
+`make test-kubernetes` uses the real control plane, and a stand-in for the kubelet. With DNS 8 s behind, and clients that never retry, 1,821 and 2,201 writes in two runs, and as many reads, had no failure while all ten pods were replaced.
+Removing a node failed 4 requests and 1, since the node stops before the Service knows. The first run failed at its last step, because the stand-in had not noticed that finished pods are deleted at once.

@@ -61,8 +61,10 @@ A switch cannot turn encryption off, since an extent keeps its key. So the switc
 | --- | --- | --- | --- | --- |
 | 1 | 110 µs | +0.1% ±1.5 | -0.1% ±1.3 | 0.05% |
 | 2 | 125 µs | +2.9% ±1.4 | -0.6% ±1.4 | 1.45% |
+| on 32 cores, with 2,048 clients, for 45 s | 175 µs | +0.6% ±1.5 | -1.0% | 0.3% |
+| the same again | 159 µs | +1.2% ±1.5 | 0.0% | 0.6% |
 
-The two disagree by about their intervals. Their mean is 0.75%, and the figures above predict 1.2 µs, or 1%. The switch does not see the collection of the garbage. A log could keep its keystream from one batch to the next, and save the key schedule. That would gain about 0.2%, and was left out.
+Their mean is 0.6%, and the figures above predict 1.2 µs, or about 1%. The switch does not see the collection of the garbage. A log could keep its keystream from one batch to the next, and save the key schedule. That would gain about 0.2%, and was left out.
 
 `MoveBlocks` used to give blocks a position without reading them, under the writer's lock. Encrypting must read them, and 4 MiB take a millisecond. So a blob writer now orders its appends by a lock of its own, which its counters do not share.
 

@@ -209,7 +209,7 @@ func TestApplyFinishesAfterEachInterruptionAndReachesTheSecondSite(t *testing.T)
 	if changes := d.apply(d.text); !slices.Equal(changes, []string{"trust the issuer staff"}) {
 		t.Errorf("at the secondary it does %q", changes)
 	}
-	c.JSON(nil, "site", "failover", "depots", "--to", second.Dir)
+	c.Await("the seeding to allow a failover", func() error { _, err := c.Run("site", "failover", "depots", "--to", second.Dir); return err })
 	if changes := d.apply(d.text); len(changes) > 0 {
 		t.Errorf("the second site lacked %q", changes)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/node"
+	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/keyring"
 	"strake/test/cluster"
@@ -19,6 +20,21 @@ import (
 func encryption(c *cluster.Cluster, command string) (state stream.Encryption) {
 	c.JSON(&state, "encryption", command)
 	return state
+}
+
+// rewriteUnder runs a command that rewrites the data, and finishes the load once that is only waiting for dropped extents to be deleted.
+func rewriteUnder(t *testing.T, c *cluster.Cluster, l *load, command string) stream.Encryption {
+	ended := make(chan error, 1)
+	go func() { _, err := c.Run("encryption", command); ended <- err }()
+	c.Await("every range to be rewritten", func() error {
+		if state, err := stream.DescribeEncryption.Call(t.Context(), c.Admin.Leader, rpc.None{}); err != nil || state.DataKey == 0 || len(state.OutdatedSets) > 0 {
+			return fmt.Errorf("%+v, %v", state, err)
+		}
+		return nil
+	})
+	l.finish(c)
+	must.Succeed(t, <-ended)
+	return encryption(c, "status")
 }
 
 func collectAll(c *cluster.Cluster) {
@@ -129,10 +145,9 @@ func TestTheMasterKeyIsReplacedUnderLoad(t *testing.T) {
 		t.Fatalf("after %+v comes %+v, with %d keys in the file", first, second, len(keys))
 	}
 	l.awaitRounds(c)
-	if state := encryption(c, "rewrite"); state.OutdatedExtents+state.EarlierBytes != 0 || state.CurrentBytes == 0 {
+	if state := rewriteUnder(t, c, l, "rewrite"); state.OutdatedExtents+state.EarlierBytes != 0 || state.CurrentBytes == 0 {
 		t.Errorf("a rewrite leaves %+v", state)
 	}
-	l.finish(c)
 
 	c.Kill(c.IDs("")...)
 	writeMasterKey(t, c, keys[0], "c1", "c2")
@@ -155,13 +170,12 @@ func TestAClusterIsEncryptedWhileItServes(t *testing.T) {
 		}
 	}
 	wantRefusal(t, c, "not encrypted", "encryption", "rotate")
-	if state := encryption(c, "on"); state.MasterKey == "" || state.PlainExtents != 0 {
+	if state := rewriteUnder(t, c, l, "on"); state.MasterKey == "" || state.PlainExtents != 0 {
 		t.Fatalf("it leaves %+v", state)
 	}
 	if again := encryption(c, "on"); again.DataKey != 1 {
 		t.Errorf("a second run leaves %+v", again)
 	}
-	l.finish(c)
 	c.Await("the plain replicas to be deleted", func() error {
 		if found := old.FindOnDisks(c, "/journal/"); len(found) > 0 {
 			return fmt.Errorf("%q", found)
