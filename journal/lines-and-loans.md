@@ -1,6 +1,6 @@
 # Lines and loans
 
-**The commands of a range that arrive together now share one turn on a loop, which saves 2.6% when saturated and 7% of the median wait. Of the loans, only the fair queue cost anything, and a short backlog now skips it.**
+**The commands of a range that arrive together now share one turn on a loop, which saves 2.6% when saturated and 7% of the median wait. Nothing is lent: only the fair queue costs anything, and skipping it slowed a light tenant.**
 [Prototypes](pipeline.md#the-next-steps) had gained 3 and 4%, but weakened fairness. The figures are from 32 processors, [as for the loops](what-a-core-is-worth.md).
 
 ## Lines
@@ -28,9 +28,21 @@ The prototype's switch had left out three things at once. Each now had its own, 
 | the memory pools | −0.1% ±2.0; +0.1% ±1.5 | no change |
 | the fair queue for processors, at the front-end too | **−3.9% ±2.0; −1.8% ±1.3** | **−31%; −11%** |
 
-So credit and memory are still accounted for every request, and rule 21 is untouched. Only turns at a processor are lent, and by time: while the loops' backlog and the fair queue's together would take under 3 ms, all of it is let through.
-No order could have spared a light tenant more than that. Beyond it the loops are held to 1 ms of work each, as before.
-With a bound of 4 ms that gave −1.0% ±1.3 and 1.5% more requests under 2,048 clients, whose backlog is often longer. We took the lower bound, which was not measured by itself.
+So credit and memory are still accounted for every request, and rule 21 is untouched.
+
+We then lent turns at a processor by time. While the loops' backlog and the fair queue's together would take under a few milliseconds, all of it was let through. With a bound of 4 ms that gave −1.0% ±1.3 under 2,048 clients, whose backlog is often longer.
+478f9b0a has it, with a bound of 3 ms. A second account then sent 200 requests/s beside 512 clients, on three pinned nodes of one processor, on a busy machine.
+
+| the light account's medians in each run, ms | reads | writes |
+| --- | --- | --- |
+| before all these changes | 5.8, 5.5, 3.1, 5.3, 5.8 | 19, 22, 17, 20, 16 |
+| with them, and lending | 7.4, 2.9, 10.2, 4.5, 3.7 | 25, 42, 27, 22, 18 |
+| with them, and no lending | 4.4, 4.9, 8.5 | 22, 20, 22 |
+
+The heavy account's median was 16 to 24 ms. The runs are noisy, but lending can only lengthen the light account's wait, and its gain was within the interval. So it was removed.
+
+These runs also show why [a light account seemed to wait as long as a heavy one](front-end-path.md#why-turns-at-a-processor-are-not-lent). Its reads wait a quarter as long, so the fair queue works. Its writes are slow because they meet the loops
+about seven times, for the clocks, the command, the log and the answers, and wait for a saturated node's pass each time. That is our reading of the design, and we did not trace it.
 
 ## A collapse in admission
 

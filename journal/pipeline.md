@@ -126,6 +126,7 @@ These were tried in prototypes of 82e5cbd1, on eight cores and in one to three r
 
 ## The next steps
 
+The owner's first three steps have since been taken: see [lines and loans](lines-and-loans.md), and [what a core is worth](what-a-core-is-worth.md), which refutes the inference about shared cache lines above.
 Each list is in order. The first item of each can start at once, and they share no files.
 
 **The owner and the loops**

@@ -71,7 +71,7 @@ The same counters showed two faults of ours.
 | `in-place` | A loop yields to Go without waking a thread. | −0.6% ±1.1 | | no |
 | | Profile-guided compilation, in two pairs of clusters side by side. | +5% and −1% | | no |
 
-The commits "Try homes, kinds, steady loops and paced passes, behind switches" and "Try lines by range, lending by time, later joins and offering the core, behind switches" have them all. The first also has the counters.
+f62d0dff and 4aa0f37c have the switches. The first also has the counters.
 
 **We had expected the most from `steady`,** since a thread that never sleeps cannot be woken onto a busy processor. It did use the idle processors, and served no more: they spun beside the siblings that worked.
 **A queue for each loop gained nothing,** because a request's memory has left even its own core's cache by its next turn, and [is fetched ahead](front-end-path.md) in any case.

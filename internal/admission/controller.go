@@ -169,14 +169,10 @@ func (c *Controller) Delay() (delay time.Duration) {
 	if f := c.follower.Load(); f != nil {
 		delay = f.loops.Delay()
 	}
-	return delay + c.queueDelay()
-}
-
-func (c *Controller) queueDelay() time.Duration {
 	if since := c.oldest.Load(); since != nil {
-		return time.Since(*since)
+		delay += time.Since(*since)
 	}
-	return 0
+	return delay
 }
 
 func (c *Controller) noteOldest(now time.Time) {

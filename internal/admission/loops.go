@@ -8,14 +8,10 @@ import (
 	"strake/internal/wait"
 )
 
+// The loops are given rounds until each has feedDelay of work waiting, but only so many in a pass.
 const (
-	// The loops are given rounds until each has feedDelay of work waiting, but only so many in a pass.
 	feedDelay     = time.Millisecond
 	maxFeedRounds = 8
-
-	// While all that waits would take less than lendDelay, it is all let through. No order could spare anybody
-	// more than that, and going through the fair queue makes a request 2 to 4% dearer. See journal/lines-and-loans.md.
-	lendDelay = 3 * time.Millisecond
 )
 
 // Follow ties the rounds to the loops too, in whose queue a backlog would likewise delay everything alike.
@@ -51,7 +47,7 @@ func (f *follower) awaitTurnover() {
 }
 
 // feed hands out rounds, unless goroutines are piling up for the processors. The dispatcher gives only one each time the loops'
-// queue has turned over, however many loops there are, so by itself it would leave a large machine short of work.
+// queue has turned over, however many loops there are, so by itself it would leave a large machine short of work. See journal/lines-and-loans.md.
 func (f *follower) feed(now time.Time) {
 	c := f.controller
 	if !c.wantsRound() {
@@ -62,7 +58,7 @@ func (f *follower) feed(now time.Time) {
 		return
 	}
 	for rounds := 0; rounds < maxFeedRounds && c.wantsRound(); rounds++ {
-		if delay := f.loops.Delay(); delay >= feedDelay && delay+c.queueDelay() >= lendDelay {
+		if f.loops.Delay() >= feedDelay {
 			c.wakeDispatcher() // The backlog may never end, if it is of requests that have yet to ask for their turns.
 			break
 		}
