@@ -237,7 +237,7 @@ Few owners and the beat together save two fifths, where we had hoped for two thi
 
 These ran the whole timetable with the large run's load on each machine: three nodes, one front-end and 750 requests/s, with TLS. The depots began [on few owners](sharing-packets.md). In both, no request failed, both checkers passed, and no range failed over without a fault.
 
-**Ten machines gave a void run.** That was 4955afe5 with [the balancer's budget](budget-for-changes.md). The hosts took about a quarter of all the machines' time, and a third of the generator's. The gap was 1.2 s, p99 was 76 to 156 ms by phase, and the reference program's was 104 at two sick generators.
+**Ten machines gave a void run.** That was 4955afe5 with [the balancer's budget](budget-for-changes.md), and the load allowed to stay on four owners. The hosts took about a quarter of all the machines' time, and a third of the generator's. The gap was 1.2 s, p99 was 76 to 156 ms by phase, and the reference program's was 104 at two sick generators.
 
 **Thirty machines failed nothing, but were void too,** since one generator of three lost 44% of its time. It had lost 9% under the reference program, and the two spares had been worse. This was 3a77ff65, at 22,500 requests/s. The reference program's p99 was 50 ms. The table leaves that generator out.
 
@@ -252,7 +252,7 @@ These ran the whole timetable with the large run's load on each machine: three n
   A front-end with 960 requests/s and no range took 0.36 to 0.49 of a core, which is about 430 µs a request before any owner has seen it. A node with next to no work took 0.02 to 0.09, and ninety of those are about 200 µs a request. The profiles of both are flat.
   So 500 µs needs fewer front-ends and fewer nodes for this rate, and not only fewer owners.
 - **The 162 changes would be about 1,000 on 200 machines,** if they grow with the cluster. Most were for strain, or gathered what strain had scattered.
-- **Sick generators are now the likeliest reason not to pass.** Of the sixteen machines with nodes that lost under 10% in the first phase, one lost over 25% in a later one. Of the other seventeen, five did in some phase. So the large run should have about as many spares as generators, and may still be void.
+- **Sick generators are now the likeliest reason not to pass.** Of the sixteen machines with nodes that lost under 10% in the first phase, one lost over 25% in a later one. Of the other seventeen, six did in some phase. So the large run should have about as many spares as generators, and may still be void.
 - The surge here is 9,000 requests/s, and at full size it is 60,000. These runs say little about that.
 
 ## What is left
