@@ -1,6 +1,6 @@
 # How quickly a repair copies
 
-**On a node that is taking appends, the repairs of each disk share a rate. It starts at 2 MiB/s, and grows until the median round trip is a tenth and 1 ms longer than in a pause that all nodes take together. Below 48 MiB/s late pings count for less, and the disk lets a repair make syncs 1.75 times as long.**
+**On a node that is taking appends, the repairs of each disk share a rate. It starts at 2 MiB/s, and grows until the median round trip is a tenth and 1 ms longer than in a pause that all nodes take together. Below 48 MiB/s late pings count for less, and the disk lets a repair make syncs 1.6 times as long.**
 
 ## The problem
 
@@ -67,7 +67,10 @@ There were four limits, and our first guess, that jitter alone held the pace at 
 
 1. **The figure itself misled.** It divides the rack's bytes by the time of the last copy. A test's rack has about one extent for each survivor, so that is the time of the largest extent on the slowest node. Even with several extents for each survivor, the last row's figure was 40 MB/s against 66.
    A rack of 45 TB has over 150 extents for each survivor. The judge now prints both figures.
-2. **The disk's scheduler blamed the disk for the processors.** A step took 0.4 to 0.7 ms, yet syncs were 1.3 to 1.5 times as long whenever copies ran, since a sync is timed by a loop that also encrypts the copies. The scheduler allowed 1.2 times, so it fell to its floor of 20 MiB/s, which reads and writes share. It now allows a repair 1.75 times.
+2. **The disk's scheduler blamed the disk for the processors.** A step took 0.4 to 0.7 ms, yet syncs were 1.3 to 1.5 times as long whenever copies ran, since a sync is timed by a loop that also encrypts the copies. The scheduler allowed 1.2 times, so it fell to its floor of 20 MiB/s, which reads and writes share. The runs above allowed a repair 1.75 times.
+   That broke two of the scheduler's tests, which we had not run often enough. The model of a disk that ten nodes share passed its limit of 2 ms in 2 runs of 100, so the factor is now 1.6, which real machines have not seen.
+   And with the larger budget a repair got less of the disk than a compaction, in 77 runs of 100. We guessed that small steps were passing large ones, but forbidding that left 59. The cause was older: steps that a class is guaranteed were charged as turns in the fair queue, which ran its time ahead of the classes that waited.
+   A repair that had all its steps in flight for a moment then came back behind their whole backlog. Guaranteed steps now take no turn, and repair, compaction and the scrub get 8, 4 and 1 parts in 200 runs of 200.
 3. **Paces that shared a link drifted apart.** Each doubles or halves by the same rule whatever its rate, so the node with the kindest base took all. At one moment a tenth of the nodes were at the least rate of 1 MiB/s, and a tenth over 130. The slow ones then ended last: one copied at 6 MB/s while the other seven had finished.
    Now a late ping weighs (rate / 48 MiB/s) to the power of a quarter, and a prompt one the inverse above that rate. With one node a machine, the slowest tenth had been below 1 to 4 MiB/s in each ten seconds, and now was below 6 to 34. With three it stayed at 1 to 4.
    A square root made the model of a shared link 2.0 times slower, and the fourth root 1.65 times, at 29 MB/s. That model's test allowed 1.5, which was the old target. It now allows 1.75, and asks for 25 MB/s where it asked for 9.

@@ -25,7 +25,7 @@ const (
 
 	// A repair may add this much instead, since extents are short of copies meanwhile. Its use of the processors alone
 	// slows the syncs of a busy machine by half, and no smaller budget would win that back.
-	allowedRepairFactor = 1.75
+	allowedRepairFactor = 1.6
 	allowedRepairDelay  = 200 * time.Microsecond
 
 	// A journal that has not synced for this long has nobody to protect.

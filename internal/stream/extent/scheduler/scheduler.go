@@ -152,9 +152,13 @@ func (s *Scheduler) noteDemand() {
 	s.budget.wanted = s.budget.wanted || s.queue.Next() != nil || 2*s.total >= s.budget.bytes
 }
 
-func (s *Scheduler) admits(work *admission.Work) bool {
+func (s *Scheduler) guarantees(work *admission.Work) bool {
 	inFlight := s.inFlight[work.Class]
-	if !elastic(work.Class) && (inFlight == 0 || inFlight+work.Cost <= guarantees[work.Class]) {
+	return !elastic(work.Class) && (inFlight == 0 || inFlight+work.Cost <= guarantees[work.Class])
+}
+
+func (s *Scheduler) admits(work *admission.Work) bool {
+	if s.guarantees(work) {
 		return true
 	}
 	return !s.budget.paused(time.Now()) && (s.total+work.Cost <= s.budget.bytes || elastic(work.Class) && s.elastic == 0)
@@ -162,8 +166,14 @@ func (s *Scheduler) admits(work *admission.Work) bool {
 
 func (s *Scheduler) grant() {
 	for e := s.queue.NextIf(s.admits); e != nil; e = s.queue.NextIf(s.admits) {
+		// A guaranteed step takes no turn. That would run the queue's time ahead of the classes that wait, and any that
+		// had all its steps in flight for a moment would come back behind all of theirs.
+		leave := s.queue.Take
+		if s.guarantees(&e.Work) {
+			leave = s.queue.Remove
+		}
 		s.count(e.Work, +1)
-		close(s.queue.Take(e))
+		close(leave(e))
 	}
 	if s.queue.Next() == nil || s.resuming {
 		return
