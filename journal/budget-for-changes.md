@@ -62,4 +62,4 @@ That owner kept up by batching and had no queue, so none of this applied. It too
 ## Changed tests
 
 - `TestAChangeOfLeaderStopsNoRangeForLong` wanted a leader's death during a move to cause a failover, as proof that it had hit the stop. A move's window is now only from its commit to the order to open, which two runs of twelve hit. So it asks for that proof only of splits and merges, and tries three earlier moments too.
-- `TestNothingMovesAsLoadEnds` waits longer for its first merges, which are now paced, and allows two merges of ranges that were all but cold.
+- `TestNothingMovesAsLoadEnds` waits longer for its first merges, which are now paced, and allows two merges. A pair is cold by its peak of requests and its present processor time, so one that was above the limit only in the second becomes cold as its load ends. The quick merges that the test guards against would be over ten.

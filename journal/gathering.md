@@ -1,6 +1,6 @@
 # Gathering the load on fewer owners
 
-**A large cluster divides its load among an eighth of its servers, and no longer a quarter. Load that lies on more is moved together, one range a second at most. Machines that usually lose time to their hosts are chosen last.**
+**A large cluster divides its load among an eighth of its servers, and no longer a quarter. Load that lies on more is moved together, one range in 3 s at most. Machines that usually lose time to their hosts are chosen last.**
 
 ## The problem
 
@@ -23,3 +23,17 @@ The saving in processor time is that of the ten machines above, where the ranges
 A cluster under steady load is also no longer at rest from its first minute, so the model's tests of rest count these moves apart. A surge's parts are left alone for a minute, as is a range that has had a queue, or that an operator has placed.
 
 With only an eighth of the servers needed, there is a choice of machines. One that has lost 3 points more of its time than the median over the last half minute counts as that much busier, twice over. That weight is a guess, and has only a unit test.
+
+## On thirty real machines
+
+The above is of the first version, which moved a range a second. One run of it at 22,500 requests/s had a p99 of 52 to 68 ms by phase, beside the reference program's 50, with a gap of 1.0 s and no needless failover. It was void, for a sick generator.
+But it made 162 changes besides its failovers, which would be several times the aim of 300 on 200 machines, and the load did not stay gathered. It began on 11 owners, and some 40 had over 100 requests/s by the timed part. The log showed a cycle:
+
+1. The cap of strained machines was always full. A machine's rank decayed once it had been emptied, so one that touched 26% for a moment took the place of one that had lost 47%. Each such swap moved a machine's ranges.
+2. Those ranges went to the lightest servers in use, one here and one there. Splits had left many such servers.
+3. Gathering moved them again, and filled servers to one share. Chance then took some to 1.3, and their relief brought in an empty server.
+
+So a machine now takes another's place only while it loses over 35%. That is no longer relative to the other's past loss, which had also kept two machines that lost over 40% waiting for 3 s.
+All the ranges of a strained server go to one other. Gathering fills to 0.9 of a share, and moves a range only once in 3 s.
+
+The model of the large run then made 69 changes, of which 52 gathered. The 1,200 ranges took 472 moves and under 40 minutes to reach 95%. The model has no strain, so the first two changes have only unit tests.

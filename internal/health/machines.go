@@ -23,9 +23,12 @@ const (
 	// At most one machine in strainedOneIn counts, since the others take on its work. Enough racks for a write always remain.
 	strainedOneIn, minSoundRacks = 5, 3
 
-	// The worst count. A fail-slow node ranks as the loss of slowSeverity, a severity halves in about 30 s,
-	// and a machine that counts already keeps its place against one that is not incumbency times worse.
-	slowSeverity, severityDecay, incumbency = starvedAbove, 0.994, 1.5
+	// The worst count. A fail-slow node ranks as the loss of slowSeverity, and a severity halves in about 30 s.
+	slowSeverity, severityDecay = starvedAbove, 0.994
+
+	// Each change of places moves a machine's ranges. So one that counts gives way only to
+	// one that is losing displacingLoss of its time, and incumbency times as much as itself.
+	displacingLoss, incumbency = 0.35, 1.5
 )
 
 // Strain says whether a node's machine is to be spared work.
@@ -161,10 +164,11 @@ func (c *cluster) setStrain(m *machine, strain Strain) {
 func (m *machine) rack() string { return m.nodes[0].member.Rack }
 
 func (m *machine) rank() float64 {
+	const tieBreak = 0.01
 	if m.strain != Unstrained {
-		return incumbency * m.Severity
+		return max(displacingLoss+tieBreak*m.Severity, incumbency*m.lost)
 	}
-	return m.Severity
+	return max(m.lost, min(m.Severity, displacingLoss))
 }
 
 func (m *machine) isStarved(typical float64) bool {

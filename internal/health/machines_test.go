@@ -72,6 +72,22 @@ func TestWhichMachinesAreStrained(t *testing.T) {
 	}
 }
 
+func TestOnlyAHeavyLossTakesAnEmptiedMachinesPlace(t *testing.T) {
+	for loss, want := range map[float64]int{0.3: 0, 0.4: 1} {
+		for _, after := range []time.Duration{time.Second, 50 * time.Second} {
+			f := newFleet(5, 5, .5, 0, 0, 0, 0)
+			f.run(time.Second)
+			f.lost[0] = 0
+			f.run(after)
+			f.lost[1] = loss
+			f.run(time.Second)
+			if strained, _ := f.verdicts(); !slices.Equal(strained, []int{want}) {
+				t.Errorf("when another lost %g after %v, %v were strained", loss, after, strained)
+			}
+		}
+	}
+}
+
 func TestAMachineBeyondTheCapIsStillTheLastChoice(t *testing.T) {
 	f := newFleet(5, 5, .4, 0, 0, 0, 0)
 	f.run(time.Second)

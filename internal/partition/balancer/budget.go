@@ -8,7 +8,7 @@ const (
 	maxDebt = 8 * time.Second
 
 	// Merging and gathering delay next to no request, but are never needed soon. They leave half of maxDebt to other changes.
-	mergeCost, gatherCost = 3 * time.Second, time.Second
+	mergeCost, gatherCost = 3 * time.Second, 3 * time.Second
 
 	// A change stops its ranges for about usualStop, and optional ones are to delay no more than delayedShare of all requests.
 	usualStop    = 20 * time.Millisecond

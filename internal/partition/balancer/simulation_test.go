@@ -70,9 +70,10 @@ func TestNothingMovesAsLoadEnds(t *testing.T) {
 	w.run(110 * time.Second) // Its cold ranges have been merged once, and are resting.
 	w.rate = 0
 	clear(w.actions)
+	w.gathered = 0
 	const byChance = 2 // Neighbours that were all but cold.
-	if _, actions := w.run(time.Minute); actions > min(w.actions[balancer.Merge], byChance) {
-		t.Errorf("%v", w.actions)
+	if _, actions := w.run(time.Minute); actions > min(w.actions[balancer.Merge], byChance) || w.gathered > 0 {
+		t.Errorf("%v, and %d moves to gather", w.actions, w.gathered)
 	}
 }
 
@@ -240,7 +241,7 @@ func TestLoadThatLiesOnEveryServerIsGatheredAndThenRests(t *testing.T) {
 	w := size{600, 1200, 0, peakRate}.world(t, balancer.DefaultPolicy(), 1)
 	w.run(time.Minute)
 	before := w.busiestShare()
-	unbalanced, _ := w.run(20 * time.Minute)
+	unbalanced, _ := w.run(40 * time.Minute)
 	gathered := w.gathered
 	w.run(5 * time.Minute)
 	t.Logf("the busiest servers went from %.2f of the requests to %.2f in %d moves, and %d followed", before, w.busiestShare(), gathered, w.gathered-gathered)

@@ -113,3 +113,22 @@ func TestRangesAvoidAMachineThatUsuallyLosesMoreTimeThanOthers(t *testing.T) {
 		t.Error("it is still the first choice")
 	}
 }
+
+func TestAServersRangesGoToOneOtherWhileServersCanBeSpared(t *testing.T) {
+	snapshot := Snapshot{Servers: ringOf(80, 0)}
+	add := func(server int, requests float64) {
+		snapshot.Ranges = append(snapshot.Ranges, Range{Server: server, Demand: Demand{requests, requests * 30e-6}, Latest: requests, Age: time.Hour})
+	}
+	var owners []int
+	for i := range 12 { // Two servers are to be emptied.
+		add(NoServer, 300)
+		owners = append(owners, i%2)
+	}
+	for server := range 30 { // Earlier splits have left many with little.
+		add(server, float64(100+1900*(server/24)))
+	}
+	heirs := Replace(snapshot, upTo(len(owners)), owners)
+	if heirs[0] == heirs[1] || !slices.Equal(heirs, slices.Repeat(heirs[:2], 6)) || max(heirs[0], heirs[1]) >= 24 {
+		t.Errorf("they went to %v, and after a failure would go to %v", heirs, Rehome(snapshot, upTo(len(owners))))
+	}
+}

@@ -163,7 +163,7 @@ func (m *Manager) moveFromSlowOwners(c clusterConditions) {
 		return
 	}
 	if candidates := m.servers.soundCandidates(c); len(slow) > 0 && len(candidates) > 0 {
-		for i, chosen := range balancer.Rehome(m.placement.snapshot(candidates, c.now), slow) {
+		for i, chosen := range m.placement.heirs(slow, candidates, c.now) {
 			r, reason := m.ranges.all[slow[i]], reasonStrained
 			if r.owner.strain == health.Unstrained || r.owner.health == health.FailSlow {
 				reason, m.failover.lastFailover = reasonSlow, c.now
@@ -181,6 +181,26 @@ func (m *Manager) moveFromSlowOwners(c clusterConditions) {
 	}
 }
 
+// heirs chooses among the candidates for the ranges at the given indexes. Those that stop
+// at once are spread, so that their logs are replayed side by side.
+func (p *placement) heirs(indexes []int, candidates []*server, now time.Time) []int {
+	snapshot, numbers, owners := p.snapshot(candidates, now), numbered(p.servers.all), make([]int, len(indexes))
+	for i, index := range indexes {
+		r := p.ranges.all[index]
+		if !r.servesWhileLeaving(now) {
+			return balancer.Rehome(snapshot, indexes)
+		}
+		owners[i] = numbers[r.owner.member.ID]
+	}
+	return balancer.Replace(snapshot, indexes, owners)
+}
+
+// servesWhileLeaving is true if the owner's only trouble is its machine's strain, unless such a move has just failed.
+func (r *entry) servesWhileLeaving(now time.Time) bool {
+	onlyStrained := r.owner.strain == health.Strained && r.owner.health != health.FailSlow && r.queue.Standing == 0
+	return (r.owner.strain == health.Starved || onlyStrained) && !now.Before(r.restUntil)
+}
+
 // hurry moves a range with no flush, and by a deadline.
 func (m *Manager) hurry(r *entry, to *server, reason string, now time.Time) {
 	r.isHurried = true
@@ -192,8 +212,7 @@ func (m *Manager) hurry(r *entry, to *server, reason string, now time.Time) {
 		}
 	}
 	m.streams.Avoid(r.owner.member.ID)
-	// An owner whose only trouble is its machine's strain goes on serving while the next gets ready, unless that has just failed.
-	serves := (r.owner.strain == health.Starved || reason == reasonStrained && r.queue.Standing == 0) && !now.Before(r.restUntil)
+	serves := r.servesWhileLeaving(now)
 	if !serves {
 		m.askToStandBy(r, to, now)
 	}
