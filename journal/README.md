@@ -132,6 +132,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [full-size](full-size.md) | A program sets up and judges the main job and its three failures on real machines, with no commands sent between them. |
 | [honest-load](honest-load.md) | The load generator reports its own state and its slowest requests, and a run with a sick generator is void. |
 | [cheap-generator](cheap-generator.md) | The load generator parses answers in place and holds no buffer while it waits. Over half of what is left is the kernel's. |
+| [revising-a-command](revising-a-command.md) | One loop revises a rejected command, by typed failures. It saves 1 to 2%, and the profile shows no large step in the front-end. |
 | [peer-writes](peer-writes.md) | Holding writes to peers saves 4 to 8% but lengthens waits, and sharing a connection saves 2%. Neither was kept. |
 | [loopback-pacing](loopback-pacing.md) | A loopback connection that begins with BBR is paced for good, which cost 7% of a get of 64 KiB. |
 | [frontend-tier](frontend-tier.md) | Every node is a front-end up to 100 nodes, and a larger cluster has about 100. |

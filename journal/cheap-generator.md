@@ -36,6 +36,12 @@ These were not measured apart. Three pairs of runs at 40,000/s, on three cores t
 
 We infer that the old one fell behind because each new client and connection took fresh memory, which a virtual machine supplies slowly, and so needed yet more clients.
 
+On 32 cores that were nearly all busy it took 34 to 40 µs, where the old one had taken 40 to 50 in other runs on the same day. We did not run the two by turns there. Every process costs about half as much again on that machine once it is full.
+
 ## What is left
 
-About 15 µs is the kernel's, and it stays while each request has its own write and its own read, as an SDK's does. Pipelining, or one system call for many sockets, would cut that. The first flatters the server, and the second delays the last request of each batch.
+A second profile had 60% of the time in the kernel, and no line of ours over 2%. A generator of threads that share nothing was not built, since six separate generators of one loop each cost as much as one of eight loops.
+
+**It is still late while it dials.** When all nodes were stopped for 100 ms at 35,000/s, it made nearly 4,000 connections at 55 µs each, and began requests 66 ms late at p99 in that second. In a second such stop, with most connections made, that was 15 ms. Dialling beforehand would hide the servers' cost of accepting, so it was left.
+
+The kernel's part, about 15 µs, stays while each request has its own write and its own read, as an SDK's does. Pipelining, or one system call for many sockets, would cut that. The first flatters the server, and the second delays the last request of each batch.

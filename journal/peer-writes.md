@@ -29,7 +29,7 @@ The host was busy during the last two, and the cluster did not keep up with 120,
 **Holding writes lost.** From those rows, 5 µs a call saves about 4% and makes the median a fifth longer, and 15 µs saves 8% for a median that is half longer. We had expected a tenth, from six hops of 125 µs. A longer wait puts more calls in flight, which lengthens the hold.
 The main job is judged by its waits, and at saturation, where the time is needed, passes are long anyway.
 
-**Sharing a connection lost.** Its 2% would need a new format, and a way to fail the calls whose answers were lost with the other connection. It also makes the next problem worse. The commit "Try holding a busy connection's writes" has both.
+**Sharing a connection lost.** Its 2% would need a new format, and a way to fail the calls whose answers were lost with the other connection. It also makes the next problem worse. b2dfa5d2 has both.
 
 ## What was kept
 
@@ -40,7 +40,7 @@ The lock that already kept `Close` from freeing the descriptor is now exclusive,
 
 ## Not kept: sending no blob to a node that has it
 
-A front-end named its node, and an owner did not send bytes of which that node had a replica. [A prototype](own-replica.md) had promised 13%. It gained 1.8% ±2.4 in gets of 64 KiB and 0.2% ±1.3 in `depots`, which is not worth a new field. In those gets, owners had been sending under a twentieth of the bytes. The commit "Try sending no blob to a node that has it" has it.
+A front-end named its node, and an owner did not send bytes of which that node had a replica. [A prototype](own-replica.md) had promised 13%. It gained 1.8% ±2.4 in gets of 64 KiB and 0.2% ±1.3 in `depots`, which is not worth a new field. In those gets, owners had been sending under a twentieth of the bytes. 83b6fcc4 has it.
 
 ## Not built
 

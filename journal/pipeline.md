@@ -140,10 +140,7 @@ Each list is in order. The first item of each can start at once, and they share 
 
 **The router, the transport and the front-end**
 
-1. Merge the front-end's executors into the router's loop. A stale credential, a stale guard and a reply that needs more memory should be reasons like the others, and `partition.StaleScope` should stop parsing text. Pass one request by pointer.
-2. Hand a local call's envelope over without encoding it, and write a read's confirmation straight into the outbox. We estimate half a percent for both. Name the `call` to `Stay.Uses`, so that it is prefetched.
-3. Cut the writes to peers, which with the reads are a tenth of the time. Send when the last exchange has been answered, and let requests and answers share a connection from format 9 on.
-4. Make listings, scans and the memtable's lookups cheaper.
+These have since been tried, and gained little: [one loop for rejected commands, and cheaper handlers](revising-a-command.md), and [fewer writes to peers and local calls](peer-writes.md).
 
 **The log and the slowest requests**
 
