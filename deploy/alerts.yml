@@ -201,6 +201,22 @@ groups:
           summary: "A disk is full."
           runbook: docs/reference/runbook.md#disk-full
 
+      - alert: StrakeHardDisksFull
+        expr: max(strake_cluster_problem{cause="hard-disks-full"}) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The hard disks are full, so old blobs stay on the SSDs."
+          runbook: docs/reference/runbook.md#hard-disks-full
+
+      - alert: StrakeHardDisksRunningOut
+        expr: sum(strake_extent_hard_free_bytes) / sum(strake_extent_hard_free_bytes + strake_extent_hard_used_bytes) < 0.25
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Less than a quarter of the hard disks' space is free."
+          runbook: docs/reference/runbook.md#hard-disks-full
+
       - alert: StrakeRemovalUnfinished
         expr: max(strake_cluster_problem{cause="removal-unfinished"}) == 1
         for: 24h

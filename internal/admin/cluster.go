@@ -83,7 +83,8 @@ type Node struct {
 	Rack          string   `json:"rack"`
 	Roles         []Role   `json:"roles"`
 	DataDir       string   `json:"data_dir"`
-	Disks         []string `json:"disks,omitempty"` // The directories that hold its extents.
+	Disks         []string `json:"disks,omitempty"` // The directories that hold its extents, but for those on hard disks.
+	HardDisks     []string `json:"hard_disks,omitempty"`
 	PIDFile       string   `json:"pid_file"`
 	Command       []string `json:"command"`
 	InternalPorts []int    `json:"internal_ports"`
@@ -196,3 +197,6 @@ func WireID(clusterID string) uint64 {
 	hash.Write([]byte(clusterID))
 	return hash.Sum64() | 1
 }
+
+// Dirs lists every directory in which the node stores anything. One may lie within another.
+func (n Node) Dirs() []string { return slices.Concat([]string{n.DataDir}, n.Disks, n.HardDisks) }

@@ -72,7 +72,7 @@ func describeNodes(described []Node, membership coordinator.Membership, disks []
 		n.presumed, n.twinned = n.presumed || disk.Presumed, disk.Twinned
 		n.Replicas, n.UsedBytes, n.FreeBytes = disk.Replicas, disk.UsedBytes, disk.FreeBytes
 		for _, d := range disk.Disks {
-			n.Disks = append(n.Disks, DiskStatus{Path: d.Name, UsedBytes: d.UsedBytes, FreeBytes: d.FreeBytes, Failure: d.Failure, ScrubbedAt: timeOrZero(d.ScrubbedAt)})
+			n.Disks = append(n.Disks, DiskStatus{Path: d.Name, Class: classOf(d), UsedBytes: d.UsedBytes, FreeBytes: d.FreeBytes, Failure: d.Failure, ScrubbedAt: timeOrZero(d.ScrubbedAt)})
 		}
 		if disk.AdminState != stream.Serving {
 			n.AdminState = disk.AdminState.String()

@@ -27,6 +27,7 @@ var nextSteps = map[string]func(*Status) string{
 	"links-failing":         always("Look at the switches and firewalls between those nodes. Requests take another way meanwhile."),
 	"coordinators-down":     always("`strake coordinator list` says what is wrong. Start it again, or run `strake coordinator replace` if its machine is gone for good."),
 	"new-leader":            always("Nothing needs doing. This usually ends within seconds."),
+	"hard-disks-full":       always("Add hard disks, or delete old blobs. Writes go on until the SSDs are full too."),
 	"disk-full":             always("Free the space that other programs have taken there, or add a node to that rack."),
 	"under-replicated":      whileUnderReplicated,
 	"removal-unfinished":    whileRemoving,

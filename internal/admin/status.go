@@ -102,6 +102,7 @@ type NodeStatus struct {
 // DiskStatus describes one of a node's disks.
 type DiskStatus struct {
 	Path       string    `json:"path"`
+	Class      string    `json:"class"` // ssd or hdd.
 	UsedBytes  int64     `json:"used_bytes"`
 	FreeBytes  int64     `json:"free_bytes"`
 	Failure    string    `json:"failure,omitempty"`

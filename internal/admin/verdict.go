@@ -79,6 +79,7 @@ var checks = []struct {
 	{"coordinators-down", Degraded, coordinatorsDown},
 	{"new-leader", Degraded, newLeader},
 	{"disk-full", Degraded, disksFull},
+	{"hard-disks-full", Degraded, hardDisksFull},
 	{"under-replicated", Degraded, underReplicated},
 	{"removal-unfinished", Degraded, removalUnfinished},
 	{"mirror-short", Degraded, mirrorShort},

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // scales stand in for a cluster, and add up the bytes of blobs that are sent to it.
@@ -31,10 +33,42 @@ func (r *restore) checkFits(ctx context.Context) error {
 		status, err = stream.Status.Call(ctx, r.Leader, rpc.None{})
 		return err
 	})
-	if err == nil && status.FreeCapacityKnown && need > status.FreeCapacityBytes {
-		return fmt.Errorf("the blobs need %d MiB, and the cluster has room for %d MiB", need>>20, status.FreeCapacityBytes>>20)
+	room := status.RoomOnAllDisks()
+	if err == nil && status.FreeCapacityKnown && need > room {
+		return fmt.Errorf("the blobs need %d MiB, and the cluster has room for %d MiB", need>>20, room>>20)
 	}
 	return err
+}
+
+// space is zero if the manager does not answer, since loading needs no leader.
+func (r *restore) space(ctx context.Context) stream.Space {
+	space, _ := stream.CheckSpace.CallWithin(ctx, time.Second, r.Leader, rpc.None{})
+	return space
+}
+
+// awaitRoom keeps a restore from filling the SSDs faster than its blobs move on to hard disks.
+func (r *restore) awaitRoom(ctx context.Context) error {
+	for {
+		if !r.space(ctx).Crowded {
+			return nil
+		}
+		if err := wait.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitingRoom repeats a command while the SSDs are full, for a while.
+type awaitingRoom struct{ partition.Executor }
+
+func (a awaitingRoom) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	const timeout = time.Minute
+	for began := time.Now(); ; {
+		reply, err := a.Executor.Execute(ctx, command, request)
+		if rpc.CodeOf(err) != rpc.Full || time.Since(began) > timeout || wait.Sleep(ctx, time.Second) != nil {
+			return reply, err
+		}
+	}
 }
 
 // weigh also chooses the pools.

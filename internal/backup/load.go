@@ -50,6 +50,8 @@ type loadRequest struct {
 
 	OnlyFindings bool `cbor:"OnlyFindings,omitempty"` // Write nothing, and only look at the rows of blobs.
 
+	AwaitsRoom bool `cbor:"AwaitsRoom,omitempty"` // The cluster has hard disks, so SSDs that are full may soon not be.
+
 	Pools      []pool        `cbor:"Pools,omitempty"`
 	TimerShift time.Duration `cbor:"TimerShift,omitempty"`
 
@@ -123,8 +125,12 @@ func (w *Worker) loadRows(ctx context.Context, request loadRequest) (reply loadR
 
 func (w *Worker) newLoader(a *Archive, request *loadRequest) (l *loader, err error) {
 	l = &loader{
-		Worker: w, files: a.extentFiles(request.Range), scope: request.Scope, weigh: request.Weigh, shift: request.TimerShift,
+		files: a.extentFiles(request.Range), scope: request.Scope, weigh: request.Weigh, shift: request.TimerShift,
 		events: request.WithEvents, pools: byExtent(request.Pools...),
+	}
+	l.Executor = w.Executor
+	if request.AwaitsRoom {
+		l.Executor = awaitingRoom{w.Executor}
 	}
 	l.snapshot, err = server.OpenSnapshot(request.Range.Root, request.Range.Bounds, l.files)
 	return l, err
@@ -204,7 +210,7 @@ func (l *loader) endSlice(ctx context.Context) error {
 
 // loader is one call's state.
 type loader struct {
-	*Worker
+	Executor partition.Executor
 	files    extentFiles
 	snapshot server.SnapshotReader
 	scope    string

@@ -131,7 +131,7 @@ func (w *Worker) fillPool(ctx context.Context, request poolRequest) (rpc.None, e
 		return rpc.None{}, err
 	}
 	var survey ingest.Survey
-	all := loader{Worker: w, files: a.extentFiles(rangeState{}), scope: request.Scope, pools: byExtent(request.Pool)}
+	all := loader{Executor: w.Executor, files: a.extentFiles(rangeState{}), scope: request.Scope, pools: byExtent(request.Pool)}
 	for _, part := range request.Ranges {
 		l, err := w.newLoader(a, &part)
 		if err != nil {

@@ -426,9 +426,9 @@ func (r *restore) load(ctx context.Context) error {
 		mappings[i].ExtraShift = r.state.ExtraShifts[string(keys.Tenant(keys.Boundary(m.To)))]
 	}
 	var tasks []*task
-	pools := r.placedPools(mappings)
+	pools, hardDisks := r.placedPools(mappings), r.space(ctx).HardDisks
 	for i, source := range r.ranges {
-		request := loadRequest{Archive: r.archive.access(), Scope: r.state.Scope, Range: source, Mappings: overlapping(mappings, source.Bounds)}
+		request := loadRequest{Archive: r.archive.access(), Scope: r.state.Scope, Range: source, Mappings: overlapping(mappings, source.Bounds), AwaitsRoom: hardDisks}
 		request.TimerShift, request.WithEvents, request.Pools = r.state.TimerShift, r.Only == Selection{}, poolsOf(pools, i)
 		var begun bool
 		request.Start, begun = r.state.Next[i]
@@ -480,7 +480,10 @@ func (r *restore) loadFeedMemories(ctx context.Context) error {
 func (r *restore) loadRange(ctx context.Context, worker rpc.Caller, index int, request *loadRequest) error {
 	return request.callUntilDone(ctx, worker, func(reply loadReply) error {
 		r.Progress.done.Add(reply.Bytes)
-		return r.noteNext(index, reply)
+		if err := r.noteNext(index, reply); err != nil {
+			return err
+		}
+		return r.awaitRoom(ctx)
 	})
 }
 

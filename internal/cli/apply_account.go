@@ -316,7 +316,8 @@ func (a accountPlan) planRules() {
 		once(at.at("prefix"), &seen, r)
 		a.needsContainer(at.at("prefix"), r.Container)
 		r.BlobAge, r.VersionAge = time.Duration(at.at("blobs_after").period(d.BlobsAfter, 0)), time.Duration(at.at("versions_after").period(d.VersionsAfter, 0))
-		at.need(r.BlobAge > 0 || r.VersionAge > 0, "a rule needs blobs_after, versions_after or both")
+		r.CoolAge = time.Duration(at.at("cool_after").period(d.CoolAfter, 0))
+		at.need(r.BlobAge > 0 || r.VersionAge > 0 || r.CoolAge > 0, "a rule needs blobs_after, versions_after or cool_after")
 		listed = append(listed, r)
 	}
 	set := func(at spot, text string, r blob.Rule) {
@@ -327,7 +328,7 @@ func (a accountPlan) planRules() {
 	}
 	for i, r := range listed {
 		if !slices.Contains(a.old.Rules, r) {
-			set(a.at.at("rules", i), fmt.Sprintf("set the rule for %q to blobs_after %s and versions_after %s", r.Container+"/"+r.Prefix, period(r.BlobAge), period(r.VersionAge)), r)
+			set(a.at.at("rules", i), fmt.Sprintf("set the rule for %q to blobs_after %s, versions_after %s and cool_after %s", r.Container+"/"+r.Prefix, period(r.BlobAge), period(r.VersionAge), period(r.CoolAge)), r)
 		}
 	}
 }

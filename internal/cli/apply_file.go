@@ -69,6 +69,7 @@ type declaredRule struct {
 	Prefix        string  `toml:"prefix"`
 	BlobsAfter    *string `toml:"blobs_after"`
 	VersionsAfter *string `toml:"versions_after"`
+	CoolAfter     *string `toml:"cool_after"`
 }
 
 type declaredGrant struct {

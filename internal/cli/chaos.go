@@ -104,6 +104,7 @@ func (c *chaosFlags) declare(cmd *cobra.Command) {
 	f.IntVar(&c.shape.Racks, "racks", local.DefaultRacks, "how many racks a new cluster has")
 	f.IntVar(&c.shape.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "how many storage nodes each of them has")
 	f.IntVar(&c.shape.Disks, "disks", 1, "how many disks each of those has")
+	f.IntVar(&c.shape.HardDisks, "hard-disks-per-node", 0, "and how many hard disks besides, to which blobs then move within seconds")
 	f.IntVar(&c.shape.Port, "port", chaosPort, "the first port of a new cluster")
 }
 

@@ -56,7 +56,7 @@ func rootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
 		upCommand(), demoCommand(), initCommand(), kubernetesCommand(), nodeCommand(), statusCommand(), traceCommand(), locateCommand(), verifyCommand(),
-		rangeCommand(), balancerCommand(), erasureCommand(), encryptionCommand(), clockCommand(), accountCommand(), applyCommand(), siteCommand(), issuerCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
+		rangeCommand(), balancerCommand(), erasureCommand(), hardDisksCommand(), encryptionCommand(), clockCommand(), accountCommand(), applyCommand(), siteCommand(), issuerCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
 		backupCommand(), importCommand(), upgradeCommand(), benchCommand(), chaosCommand(), versionCommand(),
 	)
 	return checkFlags(root, numberChecks)

@@ -53,7 +53,7 @@ func showErasure(cmd *cobra.Command, client *admin.Client, _ []string) error {
 	e := admin.DescribeErasure(status.Erasure)
 	return show(cmd, e, func(w io.Writer) {
 		fmt.Fprintf(w, "Erasure coding is %s.\nThere are %s. Fragments take %s.\n", e.Policy(), e.Progress(), size(e.FragmentBytes))
-		if room := status.FreeCapacityBytes + e.FragmentBytes/stream.Replicas; status.Erasure.Policy.Mode == stream.ErasureOff && e.CodedBytes > room {
+		if room := status.RoomOnAllDisks() + e.FragmentBytes/stream.Replicas; status.Erasure.Policy.Mode == stream.ErasureOff && e.CodedBytes > room {
 			fmt.Fprintf(w, "Only about %s of that fits as three copies. The rest stays coded until there are more disks.\n", size(room))
 		}
 	})

@@ -59,7 +59,7 @@ func expireCommand() *cobra.Command {
 	var rule blob.Rule
 	var rowAge period
 	var remove bool
-	cmd := onAccounts("expire NAME CONTAINER[/PREFIX]|TABLE", "Set a rule that deletes blobs, their previous versions, or a table's rows by age", func(cmd *cobra.Command, a accounts, args []string) error {
+	cmd := onAccounts("expire NAME CONTAINER[/PREFIX]|TABLE", "Set a rule that cools or deletes blobs, or deletes their previous versions or a table's rows, by age", func(cmd *cobra.Command, a accounts, args []string) error {
 		if cmd.Flags().Changed("rows-after") {
 			return a.expireRows(cmd, args[0], args[1], time.Duration(rowAge))
 		}
@@ -68,8 +68,8 @@ func expireCommand() *cobra.Command {
 			return err
 		}
 		rule.Container, rule.Prefix = within.Container, within.Prefix
-		if hasAge := rule.BlobAge+rule.VersionAge > 0; hasAge == remove {
-			return errors.New("give --blobs-after, --versions-after or both, or else --remove; for a table, give --rows-after")
+		if hasAge := rule.BlobAge+rule.VersionAge+rule.CoolAge > 0; hasAge == remove {
+			return errors.New("give any of --blobs-after, --versions-after and --cool-after, or else --remove; for a table, give --rows-after")
 		}
 		if !remove {
 			if err := a.checkContainer(cmd, args[0], rule.Container); err != nil {
@@ -91,8 +91,9 @@ A table and a container can share a name, so only --rows-after ever means a tabl
 	flags.Var(&rowAge, "rows-after", "delete a table's rows this long after their last change, or off")
 	flags.Var((*period)(&rule.BlobAge), "blobs-after", "delete a blob this long after it was last modified, such as 90d")
 	flags.Var((*period)(&rule.VersionAge), "versions-after", "delete a previous version this long after it was replaced")
+	flags.Var((*period)(&rule.CoolAge), "cool-after", "give a hot block blob the tier Cool this long after it was last modified")
 	flags.BoolVar(&remove, "remove", false, "remove the rule for that prefix")
-	for _, forBlobs := range []string{"blobs-after", "versions-after", "remove"} {
+	for _, forBlobs := range []string{"blobs-after", "versions-after", "cool-after", "remove"} {
 		cmd.MarkFlagsMutuallyExclusive("rows-after", forBlobs)
 	}
 	return cmd
@@ -144,6 +145,7 @@ type ruleReport struct {
 	Prefix        string `json:"prefix"`
 	BlobsAfter    period `json:"blobs_after"`
 	VersionsAfter period `json:"versions_after"`
+	CoolAfter     period `json:"cool_after,omitzero"`
 }
 
 type rowRuleReport struct {
@@ -158,7 +160,7 @@ func showProtection(cmd *cobra.Command, a account.Account, err error) error {
 	}
 	p, rules := a.Protection, []ruleReport{}
 	for _, r := range a.Rules {
-		rules = append(rules, ruleReport{r.Container + "/" + r.Prefix, period(r.BlobAge), period(r.VersionAge)})
+		rules = append(rules, ruleReport{r.Container + "/" + r.Prefix, period(r.BlobAge), period(r.VersionAge), period(r.CoolAge)})
 	}
 	rowRules := []rowRuleReport{}
 	for _, r := range a.RowRules {
@@ -171,10 +173,10 @@ func showProtection(cmd *cobra.Command, a account.Account, err error) error {
 		fmt.Fprintf(w, "Versioning:\t%t\nKeep deleted blobs:\t%s\nKeep deleted containers:\t%s\nPermanent delete:\t%t\n",
 			p.Versioning, period(p.KeepBlobs), period(p.KeepContainers), p.PermanentDelete)
 		if len(rules) > 0 {
-			fmt.Fprintln(w, "\nPREFIX\tBLOBS AFTER\tVERSIONS AFTER")
+			fmt.Fprintln(w, "\nPREFIX\tBLOBS AFTER\tVERSIONS AFTER\tCOOL AFTER")
 		}
 		for _, r := range rules {
-			fmt.Fprintf(w, "%s\t%s\t%s\n", r.Prefix, r.BlobsAfter, r.VersionsAfter)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", r.Prefix, r.BlobsAfter, r.VersionsAfter, r.CoolAfter)
 		}
 		if len(rowRules) > 0 {
 			fmt.Fprintln(w, "\nTABLE\tROWS AFTER")

@@ -111,6 +111,9 @@ func printSpace(w io.Writer, s admin.Space, now time.Time) {
 	if s.BalanceBytesLeft > 0 {
 		fmt.Fprintf(w, "; %s has yet to move to the emptiest nodes", size(s.BalanceBytesLeft))
 	}
+	if s.HardDisks != nil {
+		fmt.Fprintf(w, "\nHard disks:\t%s", describeHardDisks(s.HardDisks))
+	}
 	if s.ScrubbedAt.IsZero() {
 		fmt.Fprintln(w, "\nScrub:\tsome disk is still on its first pass")
 	} else {
@@ -151,12 +154,12 @@ func printDisks(w io.Writer, nodes []admin.NodeStatus, all bool) {
 	for _, n := range nodes {
 		for _, d := range n.Disks {
 			if all || d.Failure != "" {
-				fmt.Fprintf(&lines, "%s\t%s\t%s\t%s\t%s\n", n.ID, d.Path, size(d.UsedBytes), size(d.FreeBytes), d.Failure)
+				fmt.Fprintf(&lines, "%s\t%s\t%s\t%s\t%s\t%s\n", n.ID, d.Path, d.Class, size(d.UsedBytes), size(d.FreeBytes), d.Failure)
 			}
 		}
 	}
 	if lines.Len() > 0 {
-		fmt.Fprintf(w, "NODE\tDISK\tSTORED\tFREE\tFAILURE\n%s\n", &lines)
+		fmt.Fprintf(w, "NODE\tDISK\tCLASS\tSTORED\tFREE\tFAILURE\n%s\n", &lines)
 	}
 }
 

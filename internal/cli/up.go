@@ -38,6 +38,7 @@ Each node's log is DIR/<node>/log.`,
 	flags.IntVar(&options.Racks, "racks", local.DefaultRacks, "how many racks; a cluster that exists keeps its own unless told")
 	flags.IntVar(&options.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "how many storage nodes in each rack; a cluster that exists keeps its own unless told")
 	flags.IntVar(&options.Disks, "disks", 1, "how many disks each storage node has, as directories; a cluster that exists keeps its own unless told")
+	flags.IntVar(&options.HardDisks, "hard-disks-per-node", 0, "how many hard disks each storage node has besides, as directories for old blobs; a cluster that exists keeps its own unless told")
 	flags.IntVar(&options.Port, "port", local.DefaultPort, "the first front-end's port for Blob; Queue, Table and all others follow")
 	flags.BoolVar(&options.TLS, "tls", false, "serve HTTPS, from now on, with certificates from an authority of the cluster's own")
 	flags.StringVar(&options.Domain, "domain", "", "have the certificates cover ACCOUNT.blob.`NAME`, and likewise queue, table and dfs (default with --tls "+local.DefaultDomain+")")

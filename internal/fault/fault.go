@@ -49,6 +49,10 @@ type State struct {
 	DiskFull   bool          `json:"disk_full,omitempty"`    // It takes none.
 	FreeBytes  int64         `json:"free_bytes,omitempty"`   // If not zero, what it reports as free.
 	Capacity   int64         `json:"capacity,omitempty"`     // If not zero, it reports as free what its files leave of this many bytes.
+
+	// These are for its hard disks, which have all the faults above too.
+	Seek         time.Duration `json:"seek,omitempty"`          // If not zero, each takes this long to seek, moves 150 MB/s, does one thing at a time, and has no cache.
+	HardCapacity int64         `json:"hard_capacity,omitempty"` // If not zero, it takes the place of Capacity.
 }
 
 // Link is what is wrong between a node and one other. As with TCP, bytes that

@@ -12,7 +12,8 @@ import (
 	"strake/internal/node"
 )
 
-const diskName = "disk%d"
+// Both are relative to the data directory. A hard disk lies beside that.
+const diskName, hardDiskName = "disk%d", "../hdd%d"
 
 // diskNames lists a new node's disks. One alone is its data directory.
 func diskNames(count int, keepsDataDir bool) (names []string) {
@@ -30,7 +31,7 @@ func diskNames(count int, keepsDataDir bool) (names []string) {
 
 // keepDisks leaves each node the disks that its node.toml lists, which may have been edited, since what is
 // on a disk that is left out counts as lost. A storage node that has fewer than least gets more.
-func (p *plan) keepDisks(earlier *admin.Cluster, least int) error {
+func (p *plan) keepDisks(earlier *admin.Cluster, least, leastHard int) error {
 	for _, config := range p.nodes {
 		described, existed := earlier.Node(config.ID)
 		old, err := node.ReadConfig(filepath.Join(p.dir, config.ID, ConfigFile))
@@ -46,7 +47,7 @@ func (p *plan) keepDisks(earlier *admin.Cluster, least int) error {
 		}
 		config.DataDir, config.Disks, config.LogDisk = old.DataDir, old.Disks, old.LogDisk
 		if config.Has(admin.Extent) {
-			config.Disks = withMoreDisks(old, least)
+			config.Disks, config.HardDisks = withMoreDisks(old, least), withMoreHardDisks(old.HardDisks, leastHard)
 		}
 	}
 	return nil
@@ -61,6 +62,15 @@ func withMoreDisks(config *node.Config, least int) []string {
 	for i := len(names) + 1; len(names) > 0 && len(names) < least; i++ {
 		if name := fmt.Sprintf(diskName, i); !slices.Contains(names, name) && name != config.LogDisk {
 			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func withMoreHardDisks(names []string, least int) []string {
+	for i := 1; len(names) < least; i++ {
+		if name := fmt.Sprintf(hardDiskName, i); !slices.Contains(names, name) {
+			names = append(slices.Clip(names), name)
 		}
 	}
 	return names

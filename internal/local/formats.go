@@ -27,7 +27,7 @@ func checkFormats(dir string) error {
 	}
 	for _, n := range cluster.Nodes {
 		madeIn := filepath.Dir(n.DataDir) // The node's folder, which may have been moved since.
-		for _, disk := range append([]string{n.DataDir}, n.Disks...) {
+		for _, disk := range n.Dirs() {
 			if within, ok := strings.CutPrefix(disk, madeIn+string(filepath.Separator)); ok {
 				disk = filepath.Join(dir, n.ID, within)
 			}

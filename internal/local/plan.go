@@ -180,7 +180,13 @@ func describe(dir, binary string, config *node.Config) admin.Node {
 		described.KeyID = certs.KeyID(cert)
 	}
 	if config.Has(admin.Extent) {
-		described.Disks = config.DiskDirs(folder, described.DataDir)
+		for _, dir := range config.DiskDirs(folder, described.DataDir) {
+			if config.IsHardDisk(described.DataDir, dir) {
+				described.HardDisks = append(described.HardDisks, dir)
+			} else {
+				described.Disks = append(described.Disks, dir)
+			}
+		}
 	}
 	if config.Has(admin.Coordinator) {
 		described.InternalPorts = append(described.InternalPorts, n.RaftPort)

@@ -40,7 +40,7 @@ const (
 
 // Shape is the size and place of a local cluster. A zero field means what the
 // cluster in the directory has, or else the default.
-type Shape struct{ Racks, NodesPerRack, Port, Disks int }
+type Shape struct{ Racks, NodesPerRack, Port, Disks, HardDisks int }
 
 // Options describe a local cluster.
 type Options struct {
@@ -80,6 +80,9 @@ func shapeOf(cluster *admin.Cluster) (s Shape) {
 		if len(n.Disks) > 0 && (s.Disks == 0 || len(n.Disks) < s.Disks) { // Some may have been given more by hand.
 			s.Disks = len(n.Disks)
 		}
+		if len(n.HardDisks) > 0 && (s.HardDisks == 0 || len(n.HardDisks) < s.HardDisks) {
+			s.HardDisks = len(n.HardDisks)
+		}
 	}
 	for _, removal := range cluster.Coordinators.Removed {
 		ids = append(ids, removal.ID)
@@ -103,7 +106,12 @@ func (s Shape) resolve(earlier Shape) (Shape, error) {
 	s.NodesPerRack = cmp.Or(s.NodesPerRack, earlier.NodesPerRack, DefaultNodesPerRack)
 	s.Port = cmp.Or(s.Port, earlier.Port, DefaultPort)
 	s.Disks = cmp.Or(s.Disks, earlier.Disks, 1)
+	s.HardDisks = cmp.Or(s.HardDisks, earlier.HardDisks)
 	switch {
+	case s.HardDisks < 0 || s.HardDisks > maxDisks:
+		return s, fmt.Errorf("--hard-disks-per-node must be between 0 and %d", maxDisks)
+	case s.HardDisks < earlier.HardDisks:
+		return s, fmt.Errorf("the nodes in this directory have %d hard disks each, and can get more but not fewer", earlier.HardDisks)
 	case s.Disks < 1 || s.Disks > maxDisks:
 		return s, fmt.Errorf("--disks must be between 1 and %d", maxDisks)
 	case s.Disks < earlier.Disks:
@@ -148,7 +156,7 @@ func layOut(options Options) (*admin.Cluster, error) {
 	keepsDataDir := slices.ContainsFunc(earlier.Nodes, func(n admin.Node) bool { return slices.Contains(n.Disks, n.DataDir) })
 	p.addLocalNodes(shape, cmp.Or(len(earlier.Coordinators.Members), coordinatorsFor(shape.Racks)), keepsDataDir, options)
 	p.nodes = slices.DeleteFunc(p.nodes, func(config *node.Config) bool { return earlier.Coordinators.Removes(config.ID) })
-	if err := p.keepDisks(earlier, options.Disks); err != nil {
+	if err := p.keepDisks(earlier, options.Disks, options.HardDisks); err != nil {
 		return nil, err
 	}
 	p.keepKeys(earlier)
@@ -196,7 +204,7 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, keepsDataDir bool, o
 		config := p.add(fmt.Sprintf(storageID, 1+i/shape.NodesPerRack, 1+i%shape.NodesPerRack), rack, storageRoles, loopback, loopback, portOf(slot))
 		config.CPUs, config.LogLevel = cmp.Or(options.CPUs, shareOfCPUs(runtime.GOMAXPROCS(0), count)), options.LogLevel
 		config.Memory = cmp.Or(options.Memory, shareOfMemory(node.MachineMemory(), count))
-		config.Disks = diskNames(shape.Disks, keepsDataDir)
+		config.Disks, config.HardDisks = diskNames(shape.Disks, keepsDataDir), withMoreHardDisks(nil, shape.HardDisks)
 	}
 	for i := 1; i <= coordinators; i++ {
 		config := p.add(fmt.Sprintf("c%d", i), fmt.Sprintf("r%d", i), []admin.Role{admin.Coordinator}, loopback, loopback, portOf(i))

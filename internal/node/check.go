@@ -59,6 +59,7 @@ func (c *Config) check() error {
 		need(c.AccessLog == nil || c.AccessLog.File != "" && c.AccessLog.SlowMillis >= 0, "access_log needs a file, and a slow_ms that is not negative"),
 		c.Tracing.Check(),
 		need(c.MasterKey == "" || !c.MasterKey.IsInline(), "master_key must start with file: or command:"),
+		need(!c.mixesClasses(), "hard_disks must not name data_dir, log_disk or any of disks, and no entry may be empty"),
 		need(c.CPUs >= 0, "cpus must not be negative"),
 		need(c.Memory == 0 || c.Memory >= MinMemory, "memory must be at least %s", MinMemory),
 		need(c.Network.Host != "", "network.host must be set"),

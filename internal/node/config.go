@@ -65,9 +65,11 @@ type Config struct {
 	NodesOnHost int `toml:"nodes_on_host,omitempty" comment:"How many such nodes share the machine, if more than one."`
 
 	// Directories for extents, one on each disk, relative to `data_dir`. The default is `data_dir` alone.
-	Disks []string `toml:"disks,omitempty" comment:"Directories for extents, one on each disk, relative to data_dir. The node follows changes to these two as it runs."`
+	Disks []string `toml:"disks,omitempty" comment:"Directories for extents, one on each disk, relative to data_dir. The node follows changes to these lists as it runs."`
 	// One more directory, on a quick disk, for the logs. The default is the first that works.
 	LogDisk string `toml:"log_disk,omitempty" comment:"One more, on a quick disk, for the logs."`
+	// Directories on [hard disks](../operations/hard-disks.md), one on each, relative to `data_dir`. They take only old blobs. The default is none.
+	HardDisks []string `toml:"hard_disks,omitempty" comment:"Directories on hard disks, one on each, which take only old blobs."`
 
 	// Do without the internals of Go's runtime. The default is `false`.
 	PlainRuntime bool `toml:"plain_runtime" comment:"True gives up the speed that comes from relying on the internals of Go's runtime."`

@@ -130,7 +130,7 @@ func (c *Config) canDoWithoutDataDir() bool {
 func (c *Config) hasDisksWithoutDataDir() bool {
 	dataDir := filepath.Clean(c.DataDir)
 	listed := c.listedDirs(dataDir)
-	return !c.Has(admin.Extent) || slices.ContainsFunc(listed, func(dir string) bool { return !lacksLabel(dir) }) &&
+	return !c.Has(admin.Extent) || slices.ContainsFunc(listed, func(dir string) bool { return !c.IsHardDisk(dataDir, dir) && !lacksLabel(dir) }) &&
 		!slices.ContainsFunc(listed, func(dir string) bool { return strings.HasPrefix(dir, dataDir+"/") })
 }
 

@@ -20,6 +20,9 @@ const (
 	// listedFile is an empty file which says that the data directory has been on the list of disks, and so is a disk only
 	// while it is listed. It lies in the state directory, since that directory may be going because it takes no writes.
 	listedFile = "data-dir-listed"
+
+	// hardFile is an empty file in a directory that was last listed as a hard disk. It stays one while it is emptied.
+	hardFile = "hard-disk"
 )
 
 // DiskDirs lists the directories that hold a node's extents, given its state directory and its data directory. That is one of
@@ -50,7 +53,7 @@ func (c *Config) diskDirsWith(folder, dataDir string, mayHaveExtents bool) (dirs
 }
 
 func (c *Config) listedDirs(dataDir string) (dirs []string) {
-	for _, dir := range append(slices.Clone(c.Disks), c.LogDisk) {
+	for _, dir := range slices.Concat(c.Disks, []string{c.LogDisk}, c.HardDisks) {
 		if dir != "" {
 			dirs = append(dirs, within(dataDir, dir))
 		}
@@ -59,7 +62,30 @@ func (c *Config) listedDirs(dataDir string) (dirs []string) {
 }
 
 func (c *Config) hasDisksOf(other *Config) bool {
-	return slices.Equal(c.Disks, other.Disks) && c.LogDisk == other.LogDisk
+	return slices.Equal(c.Disks, other.Disks) && c.LogDisk == other.LogDisk && slices.Equal(c.HardDisks, other.HardDisks)
+}
+
+// IsHardDisk reports whether one of DiskDirs is listed as a hard disk.
+func (c *Config) IsHardDisk(dataDir, dir string) bool {
+	return slices.ContainsFunc(c.HardDisks, func(hard string) bool { return dir == within(dataDir, hard) })
+}
+
+// mixesClasses reports whether a directory would be both an SSD and a hard disk.
+func (c *Config) mixesClasses() bool {
+	isHard := func(dir string) bool { return c.IsHardDisk(c.DataDir, within(c.DataDir, dir)) }
+	return isHard(".") || isHard(c.LogDisk) || slices.ContainsFunc(c.Disks, isHard)
+}
+
+// markClass keeps the hardFile.
+func markClass(dir string, hard bool) error {
+	switch path := filepath.Join(dir, hardFile); {
+	case hard == exists(path):
+		return nil
+	case hard:
+		return WriteFile(path, nil)
+	default:
+		return os.Remove(path)
+	}
 }
 
 func (c *Config) isLogDisk(dataDir, dir string) bool {
@@ -203,7 +229,9 @@ func (k *diskKeeper) update(config *Config, asked bool) (finished bool) {
 		}
 	}
 	for _, dir := range wanted {
-		stays := slices.ContainsFunc(known, func(d stream.DiskStatus) bool { return d.Name == dir && (d.Failure == "" || !asked) })
+		stays := slices.ContainsFunc(known, func(d stream.DiskStatus) bool {
+			return d.Name == dir && (d.Failure == "" && d.Hard == config.IsHardDisk(k.config.DataDir, dir) || d.Failure != "" && !asked)
+		})
 		if !stays && k.release(dir) {
 			k.attach(dir, config)
 		} else if slices.Contains(added, dir) {

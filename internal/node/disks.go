@@ -67,7 +67,7 @@ func (p *process) addExtentNode() (err error) {
 
 // openDisk refuses, by its label, a disk of another node, cluster or incarnation. It is asked for if node.toml has been touched.
 func (k *diskKeeper) openDisk(dir string, config *Config, asked bool) extent.Disk {
-	d := extent.Disk{Name: dir, ForLogs: config.isLogDisk(k.config.DataDir, dir)}
+	d := extent.Disk{Name: dir, ForLogs: config.isLogDisk(k.config.DataDir, dir), Hard: config.IsHardDisk(k.config.DataDir, dir)}
 	if dir != filepath.Clean(k.config.DataDir) {
 		d.Err = k.checkLabel(dir, asked)
 	} else {
@@ -83,10 +83,16 @@ func (k *diskKeeper) openDisk(dir string, config *Config, asked bool) extent.Dis
 		return d
 	}
 	d.FS, d.Volume = k.outside.disk(files), k.volume(dir)
+	if d.Hard && k.outside.hardDisk != nil {
+		d.FS = k.outside.hardDisk(files)
+	}
 	label := k.labelOf(dir)
 	if err := k.checkLineage(d, label); err != nil {
 		_ = files.Close() // It only gives up the lock.
-		return extent.Disk{Name: dir, Err: err}
+		return extent.Disk{Name: dir, Hard: d.Hard, Err: err}
+	}
+	if err := markClass(dir, d.Hard); err != nil {
+		k.log.Error("cannot record the class of a disk", "disk", dir, "error", err)
 	}
 	k.mu.Lock()
 	k.open[dir] = openDisk{files, label}

@@ -39,7 +39,7 @@ func (k *diskKeeper) disksAtStart() (disks []extent.Disk) {
 		if !had {
 			added = append(added, dir)
 		}
-		disks = append(disks, extent.Disk{Name: dir, Added: !had, Prepare: func() extent.Disk { return k.openDisk(dir, k.config, false) }})
+		disks = append(disks, extent.Disk{Name: dir, Added: !had, Hard: k.config.IsHardDisk(k.config.DataDir, dir), Prepare: func() extent.Disk { return k.openDisk(dir, k.config, false) }})
 	}
 	if before.InUse == nil || before.InUse.Folder != k.config.stateDir() {
 		return disks
@@ -56,6 +56,9 @@ func (k *diskKeeper) disksAtStart() (disks []extent.Disk) {
 func (k *diskKeeper) openUnlisted(dir string, added []string) extent.Disk {
 	if hasMoved(dir, added) {
 		return extent.Disk{Name: dir, Err: errors.New("it is no longer there")}
+	}
+	if exists(filepath.Join(dir, hardFile)) {
+		return k.openDisk(dir, &Config{HardDisks: []string{dir}}, false)
 	}
 	return k.openDisk(dir, &Config{Disks: []string{dir}}, false)
 }

@@ -94,11 +94,12 @@ func (p *process) addPartitionServer(streams *client.Client, executor *router.Ro
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
 	warden := account.Warden{Scales: account.Scales{Endpoint: p.endpoint, Leader: p.leader}, Executor: executor, Log: p.log.With("role", "warden")}
 	quotas := &account.Deputy{
-		Warden: warden, Has: s.Has, Routes: func() []partition.Route { return router.Routes(executor) }, FreeCapacityBytes: streams.FreeCapacityBytes,
+		Warden: warden, Has: s.Has, Routes: func() []partition.Route { return router.Routes(executor) },
+		FreeCapacityBytes: func() int64 { return streams.FreeCapacityBytes() + streams.HardDisks.RoomBytes() },
 		MeasureRoom: func(ctx context.Context) (bytes int64, known, complete bool) {
 			reports, complete := client.AskReports(ctx, streams)
 			bytes, known = streammanager.FreeCapacityOf(reports)
-			return bytes, known, complete
+			return bytes + streams.HardDisks.RoomBytes(), known, complete // Nothing moves there without a leader.
 		},
 	}
 	p.parts = append(p.parts, part{name: "warden's deputy", run: infallible(quotas.Run)})

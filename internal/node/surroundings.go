@@ -19,6 +19,7 @@ type surroundings struct {
 	synchronised func() bool // Whether a time service is setting wallClock.
 	uptime       func() (boot string, elapsed time.Duration)
 	disk         func(disk.FS) disk.FS
+	hardDisk     func(disk.FS) disk.FS // In place of disk, unless it is nil.
 	raft         func(http.Handler) http.Handler
 	stallDisk    func(context.Context)
 	noForwarding func() bool
@@ -39,7 +40,7 @@ func (p *process) findSurroundings() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", p.config.FaultFile, err)
 	}
-	p.outside = surroundings{faults.Network(p.outside.network), faults.WallClock, faults.ClockIsSynchronised, faults.Uptime, faults.FS, faults.Raft, faults.Stall, faults.NoForwarding, faults.OnEncoded}
+	p.outside = surroundings{faults.Network(p.outside.network), faults.WallClock, faults.ClockIsSynchronised, faults.Uptime, faults.FS, faults.HardFS, faults.Raft, faults.Stall, faults.NoForwarding, faults.OnEncoded}
 	p.parts = append(p.parts, part{name: "faults", run: faults.Run})
 	if p.config.Has(admin.Coordinator) {
 		p.parts = append(p.parts, part{name: "disk faults", run: faults.LimitProcess})

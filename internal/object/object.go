@@ -47,7 +47,7 @@ func Application(executor partition.Executor) partition.Application {
 			account.Commands(), settings.Commands(), catalog.Commands(), table.Commands(), queue.Commands(), blob.Commands(), ingest.Commands(),
 			tagindex.Commands(), events.Commands(), site.Commands(), halt.Commands()),
 		Expire: func(tx partition.Tx, key []byte) error { return expire(tx, key, departures) },
-		Drains: events.Drains,
+		Drains: events.Drains, Cool: blob.NewCoolRows,
 	}
 }
 

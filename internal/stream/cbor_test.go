@@ -22,6 +22,8 @@ func TestEncodedBytes(t *testing.T) {
 		"ProveRequest":         ProveRequest{},
 		"CopyRequest":          CopyRequest{},
 		"CreateRequest":        CreateRequest{},
+		"DemoteRequest":        DemoteRequest{},
+		"HardDiskStatus":       HardDiskStatus{},
 		"DiskStatus":           DiskStatus{},
 		"Encryption":           Encryption{},
 		"Event":                Event{},

@@ -205,6 +205,9 @@ type DiskStatus struct {
 
 	// ForLogs means that it takes blobs only if no other disk of its node works.
 	ForLogs bool `cbor:"ForLogs,omitempty"`
+
+	// Hard means that it is a hard disk. It does not count in its node's UsedBytes, FreeBytes or Failed.
+	Hard bool `cbor:"Hard,omitempty"`
 }
 
 // NodeOrders answers a heartbeat.
@@ -236,6 +239,12 @@ type Space struct {
 	Full bool `cbor:"Full"`
 
 	Encrypted bool `cbor:"Encrypted,omitempty"` // Every extent is, and every new one will be.
+
+	HardDisks     bool  `cbor:"HardDisks,omitempty"`     // Sealed blob extents may be on them. The fields below are about SSDs.
+	HardRoomBytes int64 `cbor:"HardRoomBytes,omitempty"` // HardDiskStatus.RoomBytes.
+
+	// Crowded means that the SSDs are three quarters full, and are being emptied. Work that can wait should.
+	Crowded bool `cbor:"Crowded,omitempty"`
 
 	FreeCapacityBytes int64 `cbor:"RoomBytes"` // How much more could be stored. Zero if that is not known.
 

@@ -236,6 +236,9 @@ type CopyRequest struct {
 	Whole *Extent `cbor:"Whole,omitempty"`
 	// Digest, if not nil, is what the copy must have. Otherwise it is thrown away, and the call fails with Corrupt.
 	Digest *uint32 `cbor:"Digest,omitempty"`
+
+	// Hard asks for a hard disk. Otherwise the copy is made on an SSD. Either way it replaces any that the node has.
+	Hard bool `cbor:"Hard,omitempty"`
 }
 
 // ReplicaState is what a node believes about one replica, without reading it.

@@ -93,6 +93,8 @@ type ClusterStatus struct {
 	Mirror  MirrorStatus  `cbor:"Mirror"`
 	Erasure ErasureStatus `cbor:"Erasure,omitzero"`
 
+	HardDisks *HardDiskStatus `cbor:"HardDisks,omitempty"` // Nil unless the cluster uses some.
+
 	BalanceBytesLeft int64 `cbor:"BalanceBytesLeft"` // What the nodes that hold far less than their share have yet to be given.
 
 	FreeCapacityBytes int64 `cbor:"RoomBytes"` // How much more could be stored, counting one copy.

@@ -14,11 +14,11 @@ func (v Volumes) Add(disks []DiskStatus) {
 	}
 }
 
-// Share returns a node's own part of the free bytes that it sees on its disks.
+// Share returns a node's own part of the free bytes that it sees on its SSDs.
 func (v Volumes) Share(freeBytes int64, disks []DiskStatus) int64 {
 	var seen, own int64
 	for _, d := range disks {
-		if d.Failure == "" && !d.ForLogs {
+		if d.Failure == "" && !d.ForLogs && !d.Hard {
 			seen += d.FreeBytes
 			own += d.FreeBytes / max(1, v[d.Volume])
 		}
@@ -27,4 +27,14 @@ func (v Volumes) Share(freeBytes int64, disks []DiskStatus) int64 {
 		return freeBytes
 	}
 	return int64(float64(freeBytes) * float64(own) / float64(seen))
+}
+
+// Hard returns what a node's working hard disks hold, and its own part of their free bytes.
+func (v Volumes) Hard(disks []DiskStatus) (usedBytes, freeBytes int64) {
+	for _, d := range disks {
+		if d.Failure == "" && d.Hard {
+			usedBytes, freeBytes = usedBytes+d.UsedBytes, freeBytes+d.FreeBytes/max(1, v[d.Volume])
+		}
+	}
+	return usedBytes, freeBytes
 }

@@ -103,7 +103,7 @@ func (m *Markers) FindOnDisks(c *Cluster, except ...string) []string {
 		return nil
 	}
 	for _, n := range c.Nodes {
-		for _, dir := range append([]string{n.DataDir}, n.Disks...) {
+		for _, dir := range n.Dirs() {
 			c.must(filepath.WalkDir(dir, search))
 		}
 	}

@@ -53,3 +53,6 @@ func (c *Cluster) Disk(id string) *disktest.Memory { return c.machine(id).disk }
 
 // Heal ends all cuts.
 func (c *Cluster) Heal() { c.Network.Heal() }
+
+// HardDisk is like Disk. It takes 8 ms for everything, and is in use only with Options.HardDisks.
+func (c *Cluster) HardDisk(id string) *disktest.Memory { return c.machine(id).hard }

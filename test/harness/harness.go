@@ -59,7 +59,9 @@ type Options struct {
 	Racks int    // By default, four.
 	Seed  uint64 // Of the network's delays, and of what a power cut does to unsynced writes.
 
-	Format       format.Version // By default, the newest.
+	Format format.Version // By default, the newest.
+
+	HardDisks    bool // Each storage node has one.
 	NoEncryption bool
 }
 
@@ -161,6 +163,9 @@ func (c *Cluster) describe(options Options) {
 		config := node.Config{
 			Format: node.ConfigFormat, Cluster: c.ID, ID: n.ID, Rack: n.Rack, Roles: n.Roles, DataDir: "data", PIDFile: "unused", Memory: 256 << 20,
 			AdminToken: c.AdminToken, Network: networks[i], Coordinators: c.Coordinators, Accounts: []node.Account{{Name: c.Account, Keys: []string{c.Key}}},
+		}
+		if options.HardDisks && n.Has(admin.Extent) {
+			config.HardDisks = []string{"../" + hardDiskDir}
 		}
 		path := filepath.Join(c.Dir, n.ID, "node.toml")
 		must.Succeed(c.t, os.Mkdir(filepath.Dir(path), 0o700))

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -24,16 +25,21 @@ type machine struct {
 	admin.Node
 	cluster    *Cluster
 	configFile string
-	disk       *disktest.Memory
+	disk, hard *disktest.Memory
 	bootedAt   time.Time
 	process    *process // The latest, or nil.
 }
+
+const hardDiskDir = "hard"
 
 func newMachine(c *Cluster, n admin.Node, configFile string, seed uint64) *machine {
 	const diskBytes = 100 << 30
 	m := &machine{Node: n, cluster: c, configFile: configFile, disk: disktest.NewMemory(seed), bootedAt: time.Now()}
 	m.disk.SetCapacity(diskBytes)
 	m.disk.SetLatency(latency)
+	m.hard = disktest.NewMemory(^seed)
+	m.hard.SetCapacity(diskBytes)
+	m.hard.SetLatency(8 * time.Millisecond)
 	return m
 }
 
@@ -151,8 +157,12 @@ func (l listener) Accept() (net.Conn, error) {
 	return rpctest.WithOrigin(conn), l.process.hold(conn)
 }
 
-func (p *process) OpenDisk(string) (disk.FS, error) {
-	files, err := p.machine.disk.Mount()
+func (p *process) OpenDisk(dir string) (disk.FS, error) {
+	memory := p.machine.disk
+	if filepath.Base(filepath.Dir(dir)) == hardDiskDir {
+		memory = p.machine.hard
+	}
+	files, err := memory.Mount()
 	if err != nil {
 		return nil, err
 	}

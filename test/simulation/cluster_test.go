@@ -26,6 +26,7 @@ import (
 type shape struct {
 	Racks, NodesPerRack int
 	MoreDisks           int           // That each node has besides one.
+	HardDisks           bool          // Each has one besides.
 	MemoryBytes         int64         // Of each partition server.
 	FullJournals        bool          // Extent nodes have journals of the usual size.
 	Latency             time.Duration // The most that a healthy hop or sync takes.

@@ -37,6 +37,7 @@ type node struct {
 	member rpc.Node
 	disks  []*disktest.Memory // In the order of its configuration.
 	disk   *disktest.Memory   // The one of those that faults strike.
+	hard   *disktest.Memory   // The one of them that is a hard disk, or nil.
 	backup disktest.Image     // What it comes back with as an old disk.
 
 	bootedAt  time.Time
@@ -68,6 +69,12 @@ func (c *cluster) newNode(member rpc.Node, seed uint64) *node {
 		n.disks[i].SetCapacity(diskBytes)
 		n.disks[i].SetLatency(c.Latency)
 	}
+	if c.HardDisks {
+		n.hard = disktest.NewMemory(^seed)
+		n.hard.SetCapacity(diskBytes)
+		n.hard.SetLatency(8 * time.Millisecond)
+		n.disks = append(n.disks, n.hard)
+	}
 	n.disk = n.disks[seed%uint64(len(n.disks))]
 	c.hostsMu.Lock()
 	c.hosts[n.addr] = &n.host
@@ -94,7 +101,7 @@ func (n *node) start() {
 	var disks []extent.Disk
 	for i, d := range n.disks {
 		n.process.files = append(n.process.files, must(d.Mount()))
-		disks = append(disks, extent.Disk{Name: strconv.Itoa(i), FS: n.process.files[i]})
+		disks = append(disks, extent.Disk{Name: strconv.Itoa(i), FS: n.process.files[i], Hard: d == n.hard})
 	}
 	go n.run(ctx, n.process, disks)
 }

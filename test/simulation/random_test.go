@@ -56,7 +56,8 @@ func TestOneSeed(t *testing.T) {
 	if ruinous {
 		faults = append(faults, ruin, ruin)
 	}
-	coded := *oneSeed >= firstCodedSeed
+	s.HardDisks = *oneSeed >= firstHardSeed
+	coded := *oneSeed%firstHardSeed >= firstCodedSeed
 	if coded {
 		s.Racks, s.NodesPerRack, s.Upgrading = oneOf(random, 6, 7), 1, false
 		faults = append(faults, codingFaults(slices.Clone(faults))...)
@@ -66,6 +67,9 @@ func TestOneSeed(t *testing.T) {
 	simulate(t, s, *oneSeed, func(c *cluster) {
 		if coded {
 			c.codeEagerly(random)
+		}
+		if s.HardDisks {
+			defer c.demoteEagerly()()
 		}
 		c.log.Warn("STARTING", "shape", s, "load", traffic, "ruinous", ruinous)
 		stopLoad := traffic.start(c, *oneSeed)
@@ -177,7 +181,7 @@ func seedsToRun() (all []uint64) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		all = append(all, seed)
 		if seed < firstCodedSeed && (seed-*firstSeed)%seedsPerCodedSeed == 0 {
-			all = append(all, firstCodedSeed+seed)
+			all = append(all, firstCodedSeed+seed, firstHardSeed+seed/seedsPerCodedSeed%2*firstCodedSeed+seed)
 		}
 	}
 	return all

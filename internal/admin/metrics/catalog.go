@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -83,10 +84,12 @@ func (s sink) extents(e extent.Stats) {
 	s.gauge("extent_replicas", "Replicas on this node.", float64(e.Replicas))
 	s.gauge("extent_damaged_replicas", "Replicas that failed a checksum, and await replacement.", float64(e.DamagedReplicas))
 	s.gauge("extent_running_copies", "Replicas being copied to this node.", float64(e.RunningCopies))
-	s.gauge("extent_used_bytes", "Space in use, the journal included.", float64(e.UsedBytes))
+	s.gauge("extent_used_bytes", "Space in use on SSDs, the journal included.", float64(e.UsedBytes))
 	s.gauge("extent_journal_bytes", "Space in use by the journal.", float64(e.JournalBytes))
 	s.gauge("extent_journal_retained_bytes", "Space in journal segments that are kept for logs that tables point into.", float64(e.RetainedBytes))
-	s.gauge("extent_free_bytes", "Space that is free.", float64(e.FreeBytes))
+	s.gauge("extent_free_bytes", "Space that is free on SSDs.", float64(e.FreeBytes))
+	s.gauge("extent_hard_used_bytes", "Space in use on hard disks.", float64(e.HardUsedBytes))
+	s.gauge("extent_hard_free_bytes", "Space that is free on hard disks.", float64(e.HardFreeBytes))
 	s.gauge("extent_disk_failed", "Whether some disk has failed or is hung.", oneIf(e.Failed))
 	s.counter("extent_appends", "Appends taken.", float64(e.Appends))
 	s.counter("extent_appended_bytes", "Bytes appended.", float64(e.AppendedBytes))
@@ -146,6 +149,7 @@ func (s sink) cluster(c *admin.Status) {
 	s.counter("cluster_failed_proofs", "Times, under this leader, that fragments had good checksums and the wrong content.", float64(c.Erasure.FailedProofs))
 	s.gauge("cluster_free_bytes", "Free space on the nodes that are up.", float64(c.Space.FreeBytes))
 	s.gauge("cluster_room_bytes", "What clients could still store.", float64(c.Space.FreeCapacityBytes))
+	s.gauge("cluster_hard_room_bytes", "How much more of blobs could move to hard disks.", float64(cmp.Or(c.Space.HardDisks, new(admin.HardDisks)).RoomBytes))
 	s.gauge("cluster_balance_left_bytes", "Bytes that have yet to move to the emptiest nodes.", float64(c.Space.BalanceBytesLeft))
 	s.gauge("cluster_scrubbed_timestamp_seconds", "Every replica has been checked since then; 0 until that is so.", float64(max(0, c.Space.ScrubbedAt.Unix())))
 	s.gauge("cluster_last_backup_timestamp_seconds", "When the last good backup began; 0 if there has been none.", float64(max(0, c.LastBackup.Began.Unix())))

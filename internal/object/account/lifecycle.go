@@ -69,7 +69,7 @@ func (s sweeper) placesIn(ctx context.Context, names *catalog.Catalog, name stri
 
 type blobRule blob.Rule
 
-func (r blobRule) ages() []time.Duration { return []time.Duration{r.BlobAge, r.VersionAge} }
+func (r blobRule) ages() []time.Duration { return []time.Duration{r.BlobAge, r.VersionAge, r.CoolAge} }
 
 func (r blobRule) describe() (deletes string, where []any) {
 	return "blobs", []any{"container", r.Container, "prefix", r.Prefix}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
@@ -44,9 +45,14 @@ func (g Registry) SetRule(ctx context.Context, name string, rule blob.Rule) (Acc
 	if err := g.Settle(ctx); err != nil {
 		return Account{}, err
 	}
+	if rule.CoolAge > 0 {
+		if s, err := Load(ctx, g.Executor, Snapshot{}); err != nil || s.Format() < format.V9 {
+			return Account{}, cmp.Or(err, errors.New("a rule that changes tiers needs format 9; run strake upgrade finalize first"))
+		}
+	}
 	return g.amendInForce(ctx, name, func(r *record, _ time.Time) error {
 		others := slices.DeleteFunc(slices.Clone(r.Rules), func(old blob.Rule) bool { return old.Container == rule.Container && old.Prefix == rule.Prefix })
-		switch removal := rule.BlobAge <= 0 && rule.VersionAge <= 0; {
+		switch removal := rule.BlobAge <= 0 && rule.VersionAge <= 0 && rule.CoolAge <= 0; {
 		case removal && len(others) == len(r.Rules):
 			// An earlier removal may have been stored, and then failed to be put in force.
 			return cmp.Or(g.Enforce(ctx, name), fmt.Errorf("the account %s has no rule for %s/%s", name, rule.Container, rule.Prefix))

@@ -79,7 +79,8 @@ func (w Warden) review(ctx context.Context, s Snapshot) error {
 	if err != nil {
 		return err
 	}
-	return w.mark(ctx, s, w.weighAgainstLimits(ctx, s, status.Ranges, streams.FreeCapacityBytes), streams.FreeCapacityBytes)
+	room := streams.RoomOnAllDisks()
+	return w.mark(ctx, s, w.weighAgainstLimits(ctx, s, status.Ranges, room), room)
 }
 
 // weighAgainstLimits has a large range count its blobs again only if a mark may depend on that.
@@ -115,11 +116,11 @@ func (s Snapshot) hasQuotas() bool {
 
 // mayBeLimited reports whether it is worth weighing the accounts.
 func (s Snapshot) mayBeLimited(streams stream.ClusterStatus) bool {
-	var usedBytes int64
+	usedBytes := cmp.Or(streams.HardDisks, new(stream.HardDiskStatus)).HeldBytes
 	for _, n := range streams.Nodes {
 		usedBytes += n.UsedBytes
 	}
-	return s.hasQuotas() || usedBytes > holdingRatio*streams.FreeCapacityBytes && s.shared()
+	return s.hasQuotas() || usedBytes > holdingRatio*streams.RoomOnAllDisks() && s.shared()
 }
 
 // changedMarks returns the rows whose Full mark must change, with it changed. A mark is cleared

@@ -26,7 +26,7 @@ func Commands() []*partition.Command {
 		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,
 		setLegalHoldCommand, setPolicyCommand, retainCommand, inspectCommand, completeImportCommand,
 		checkCommand, beginBuildCommand, finishBuildCommand, findDeadCommand, turnCommand,
-		lockGroupCommand, movableGroupCommand, copyGroupCommand, deleteGroupCommand, expireGroupCommand, listDueCommand,
+		lockGroupCommand, movableGroupCommand, copyGroupCommand, deleteGroupCommand, expireGroupCommand, coolCommand, coolGroupCommand, listDueCommand,
 	}
 }
 

@@ -122,11 +122,12 @@ var (
 	movableGroupCommand = defineGroup(0x7e, movableCommand)
 	copyGroupCommand    = defineGroup(0x7f, copyCommand)
 	deleteGroupCommand  = defineGroup(0xb0, deleteCommand)
-	expireGroupCommand  = defineGroup(0xe9, deleteIdleCommand) // It needs format 9.
+	expireGroupCommand  = defineGroup(0xe9, deleteIdleCommand) // It needs format 9,
+	coolGroupCommand    = defineGroup(0xee, coolCommand)       // as does this.
 
 	groupCommands = map[*partition.Command]*partition.Command{
 		lockCommand: lockGroupCommand, movableCommand: movableGroupCommand, copyCommand: copyGroupCommand, deleteCommand: deleteGroupCommand,
-		deleteIdleCommand: expireGroupCommand,
+		deleteIdleCommand: expireGroupCommand, coolCommand: coolGroupCommand,
 	}
 )
 

@@ -101,7 +101,7 @@ var destructive = map[*partition.Command]struct {
 func TestEveryWriteIsKnownToBeDestructiveOrNot(t *testing.T) {
 	harmless := []*partition.Command{
 		uploadCommand, abandonCommand, receivePartCommand, assembleCommand, importBlockCommand, abortTransferCommand, undeleteCommand, snapshotCommand, notePartialCommand, noteAbsenceCommand, advanceSweepCommand,
-		setTagsCommand, setTierCommand, leaseCommand, lockCommand, lockPastCommand, claimCommand, unlockCommand, putRenameCommand, dropRenameCommand, takeRenameCommand, restoreRenameCommand, suspendRenameCommand, replaceableCommand,
+		setTagsCommand, setTierCommand, coolCommand, leaseCommand, lockCommand, lockPastCommand, claimCommand, unlockCommand, putRenameCommand, dropRenameCommand, takeRenameCommand, restoreRenameCommand, suspendRenameCommand, replaceableCommand,
 		setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand, beginBuildCommand, finishBuildCommand, turnCommand, packCommand,
 	}
 	testedBelow := []*partition.Command{purgeCommand, setLegalHoldCommand, setPolicyCommand, retainCommand, completeImportCommand}

@@ -25,11 +25,15 @@ type Rule struct {
 
 	BlobAge    time.Duration `cbor:"BlobAge"`    // Since the blob was last modified.
 	VersionAge time.Duration `cbor:"VersionAge"` // Since a previous version ceased to be the current one.
+
+	// CoolAge is how long after it was last modified a hot block blob is given the tier Cool. It needs format 9.
+	CoolAge time.Duration `cbor:"CoolAge,omitempty"`
 }
 
 func (r *Rule) code(c *codec) {
 	number(c, &r.BlobAge)
 	number(c, &r.VersionAge)
+	number(c, &r.CoolAge)
 }
 
 // expires goes by run time.
@@ -41,7 +45,11 @@ func (r Rule) expires(e *Status) bool {
 	return age > 0 && !since.Time().Add(age).After(e.Now.Time())
 }
 
-// Sweep deletes what the rule expires among the entries from a place in the container's listing on.
+func (r Rule) cools(e *Status) bool {
+	return r.CoolAge > 0 && e.Type == BlockBlob && e.Superseded == 0 && !e.Tier.isCool() && !e.WrittenAt().Time().Add(r.CoolAge).After(e.Now.Time())
+}
+
+// Sweep cools what is due for that, and deletes what the rule expires, among the entries from a place in the container's listing on.
 // It returns where to go on, which is empty at the end. It deletes as a client would: a blob that has
 // changed, is leased or immutable, or has snapshots is left, and the container's Protection keeps what it would keep.
 // So is one with uncommitted blocks, which nothing would keep.
@@ -66,10 +74,13 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 	_, err = list(func(e *Entry) {
 		var due *expired
 		if rule.expires(&e.Status) {
-			due = &expired{Ref{Container: t, Name: string(e.Name)}, e.Modified}
+			due = &expired{Ref{Container: t, Name: string(e.Name)}, e.Modified, false}
 			if e.Superseded != 0 {
 				due.Version = e.Version
 			}
+		}
+		if due == nil && rule.cools(&e.Status) {
+			due = &expired{Ref{Container: t, Name: string(e.Name)}, e.Modified, true}
 		}
 		if t.Name == FeedContainer {
 			due, previous = previous, due
@@ -84,10 +95,10 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 			if err := unfailed.Err(); err != nil {
 				return err
 			}
-			err := due.delete(ctx)
+			err := due.apply(ctx)
 			if _, refused := errors.AsType[*partition.Refusal](err); refused {
 				return nil
-			} else if err == nil {
+			} else if err == nil && !due.stays {
 				count.Add(1)
 			}
 			return err
@@ -113,7 +124,10 @@ var listDueCommand = &partition.Command{Op: 0xe8, Name: "blob.list-due", Effect:
 		a := &listDueArgs{listing: new(Listing)}
 		return runListing(tx, request, a, a.listing, func(l *lister, within keys.Interval) ([]byte, error) {
 			now := TicksOf(tx.RunTime())
-			l.wanted = func(p *Properties) bool { return a.rule.expires(&Status{*p, now}) }
+			l.wanted = func(p *Properties) bool {
+				status := Status{*p, now}
+				return a.rule.expires(&status) || a.rule.cools(&status)
+			}
 			return l.walk(within)
 		})
 	}}
@@ -122,9 +136,13 @@ var listDueCommand = &partition.Command{Op: 0xe8, Name: "blob.list-due", Effect:
 type expired struct {
 	Ref
 	modified Ticks
+	stays    bool // It is only to be cooled.
 }
 
-func (e *expired) delete(ctx context.Context) error {
+func (e *expired) apply(ctx context.Context) error {
+	if e.stays {
+		return e.call(ctx, coolCommand, &Conditions{IfMatch: string(e.modified.AppendETag(nil))}, nil, &none{})
+	}
 	command := deleteCommand
 	if e.Version == 0 {
 		command = deleteIdleCommand
@@ -137,4 +155,14 @@ var deleteIdleCommand = define(partition.Command{Op: 0xe0, Name: "blob.delete-id
 		a.ifIdle = true
 		err = b.deleteBlob(a, &reply)
 		return reply, err
+	})
+
+// coolCommand leaves a blob that has been given a cool tier meanwhile, which may be another.
+var coolCommand = define(partition.Command{Op: 0xed, Name: "blob.cool", Effect: partition.Writes},
+	func(b *rows, k *Conditions) (none, error) {
+		h, err := b.labelable(&target{Conditions: *k})
+		if err != nil || h.Tier.isCool() {
+			return none{}, err
+		}
+		return none{}, changeTier(b, h, Cool)
 	})

@@ -67,11 +67,13 @@ func (t Type) String() string {
 	return "BlockBlob"
 }
 
-// Tier is an access tier. It is only a property: all tiers are stored alike.
+// Tier is an access tier. In a cluster that has hard disks, the bytes of all but Hot move there without waiting for their age.
 type Tier string
 
-// Archive is the one tier that changes behaviour: its blobs cannot be read.
-const Archive Tier = "Archive"
+// Archive is the one tier that changes an answer: its blobs cannot be read.
+const Hot, Cool, Cold, Archive Tier = "Hot", "Cool", "Cold", "Archive"
+
+func (t Tier) isCool() bool { return t == Cool || t == Cold || t == Archive }
 
 // Tag is a label by which a blob can be found.
 type Tag struct{ Name, Value string }

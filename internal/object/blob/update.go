@@ -169,12 +169,19 @@ var setTierCommand = define(partition.Command{Op: 0x4a, Name: "blob.set-tier", E
 			return "", errArchived
 		}
 		previous := h.Tier
-		h.Tier, h.TierChanged = a.tier, b.now
-		b.noteRelabelled(&h.Properties)
-		b.save(h)
-		b.announce(TierChanged, "SetBlobTier", h)
-		return previous, nil
+		return previous, changeTier(b, h, a.tier)
 	})
+
+func changeTier(b *rows, h *head, tier Tier) (err error) {
+	h.Tier, h.TierChanged = tier, b.now
+	b.noteRelabelled(&h.Properties)
+	b.save(h)
+	b.announce(TierChanged, "SetBlobTier", h)
+	if tier.isCool() && h.tailFrom > 0 { // The collector looks at a range only after a write that has read spans, and this head may have none.
+		_, _, err = b.layouts.storedPieces(h, 0, 1, 1)
+	}
+	return err
+}
 
 func (b *rows) labelable(t *target) (*head, error) {
 	b.lock()

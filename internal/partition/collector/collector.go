@@ -3,7 +3,7 @@
 //
 // It keeps no reference counts. Each collection scans the rows (liveness scan.go), while the range tells
 // it of the writes that the scan cannot see (watch.go). It then chooses extents (policy.go), and
-// moves the rows' data out of them (evacuate.go).
+// moves the rows' data out of them (evacuate.go). It has cool blobs moved to hard disks (cool.go).
 //
 // Invariants:
 //  1. An extent is dropped only if no durable row refers to it, and no write that does can commit.
@@ -47,27 +47,30 @@ type Config struct {
 	Streams *client.Client
 	Set     *client.Set
 	Blobs   *client.BlobWriter
-	Expire  func(tx partition.Tx, key []byte) error // See partition.Application.
-	Now     func() time.Time                        // The cluster's time, by which rows expire.
-	Copied  *atomic.Int64                           // Counts the bytes that are rewritten.
+	Expire  func(tx partition.Tx, key []byte) error         // See partition.Application.
+	Cool    func() func(key []byte, row partition.Row) bool // Likewise.
+	Now     func() time.Time                                // The cluster's time, by which rows expire.
+	Copied  *atomic.Int64                                   // Counts the bytes that are rewritten.
 	Memory  Memory
 }
 
 // Collector collects the garbage of one range, for as long as one owner has it.
 type Collector struct {
-	config   Config
-	totals   atomic.Pointer[totals] // Nil before the first liveness scan.
-	changes  atomic.Uint64          // Counts the writes that may have changed the totals.
-	written  atomic.Int64           // Adds up their SpanBytes.
-	wasteful atomic.Bool            // The last liveness scan found extents that a full cluster would rewrite.
+	config       Config
+	totals       atomic.Pointer[totals] // Nil before the first liveness scan.
+	changes      atomic.Uint64          // Counts the writes that may have changed the totals.
+	written      atomic.Int64           // Adds up their SpanBytes.
+	wasteful     atomic.Bool            // The last liveness scan found extents that a full cluster would rewrite.
+	sawHardDisks atomic.Bool            // The last liveness scan looked for cool bytes.
 
 	turn      wait.Slots                         // Held for the whole of a collection.
 	interrupt atomic.Pointer[context.CancelFunc] // Of the latest collection.
 
 	// Guarded by turn.
-	expiryErr   error // Of a row that the running collection could not expire.
-	moves       moves // The last round of an evacuation.
-	borrowed    bool  // It writes in the disks' reserves.
+	expiryErr   error                         // Of a row that the running collection could not expire.
+	moves       moves                         // The last round of an evacuation.
+	coolSince   map[stream.ExtentID]time.Time // Since when each open extent is known to have had cool bytes.
+	borrowed    bool                          // It writes in the disks' reserves.
 	uploads     uploadMeter
 	copiedBytes atomic.Int64 // What it has itself written to the blob stream.
 	overtakenAt atomic.Int64 // The uploads, in all, at which the running collection has fallen behind.
@@ -88,7 +91,8 @@ func (c *Collector) Due() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.schedule.rested(now, written) &&
-		(c.watch.blobsTouched || c.schedule.recheckDue(now) || c.watch.hasExpired(c.config.Now()) || c.wasteful.Load() && c.config.Streams.Full())
+		(c.watch.blobsTouched || c.schedule.recheckDue(now) || c.watch.hasExpired(c.config.Now()) || c.wasteful.Load() && c.config.Streams.Full() ||
+			c.config.Streams.HardDisks.Exist() && !c.sawHardDisks.Load())
 }
 
 // Collect runs one collection. The extents that it empties are dropped by the next. Unless it
@@ -197,6 +201,9 @@ func (c *Collector) findAndReclaim(ctx context.Context, written recentWrites, re
 		return found.scanCost, false, err
 	}
 	emptied, err = rewrite(ctx, used, written)
+	if err == nil && !emptied { // Otherwise the counts are out of date, and another collection follows.
+		emptied, err = c.cool(ctx, used, found)
+	}
 	return found.scanCost, emptied, err
 }
 

@@ -68,10 +68,10 @@ func (c *Collector) empty(ctx context.Context, chosen map[stream.ExtentID]bool, 
 	}
 	c.borrowed = borrowed
 	for {
-		round, err := c.planRound(ctx, chosen)
+		round, err := c.planRound(ctx, chosen, nil)
 		copied := c.copiedBytes.Load()
 		if err == nil && len(round.spans) > 0 {
-			err = c.copyAll(ctx)
+			err = c.copyAll(ctx, c.config.Blobs)
 			err = cmp.Or(err, c.relocateAll(ctx)) // What has been copied is kept, though the rest has failed.
 		}
 		if err != nil || round.leftOut == nil && len(round.spans) <= fewMoves || c.copiedBytes.Load() == copied {
@@ -80,10 +80,13 @@ func (c *Collector) empty(ctx context.Context, chosen map[stream.ExtentID]bool, 
 	}
 }
 
-// planRound replaces c.moves.
-func (c *Collector) planRound(ctx context.Context, chosen map[stream.ExtentID]bool) (*plan, error) {
+// planRound replaces c.moves with those of the wanted rows, or of all if that is nil.
+func (c *Collector) planRound(ctx context.Context, chosen map[stream.ExtentID]bool, wanted func([]byte, partition.Row) bool) (*plan, error) {
 	round := &plan{limit: max(minMoves, c.config.Memory.maxMoves)}
-	err := c.config.Rows.Sweep(ctx, func(_ []byte, row partition.Row) error {
+	err := c.config.Rows.Sweep(ctx, func(key []byte, row partition.Row) error {
+		if wanted != nil && !wanted(key, row) {
+			return ctx.Err()
+		}
 		for _, span := range row.Spans {
 			if chosen[span.Extent] {
 				round.add(span)
@@ -119,7 +122,7 @@ func (m moves) batches(mostBytes int64) (batches [][]*move) {
 }
 
 // copyAll makes the copies of c.moves.
-func (c *Collector) copyAll(ctx context.Context) error {
+func (c *Collector) copyAll(ctx context.Context, to *client.BlobWriter) error {
 	mostBytes := int64(batchBytes)
 	if c.borrowed {
 		mostBytes = borrowedBatchBytes
@@ -127,12 +130,12 @@ func (c *Collector) copyAll(ctx context.Context) error {
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(batchesInFlight)
 	for _, batch := range c.moves.batches(mostBytes) {
-		copies.Go(func() error { return c.copyBatch(ctx, batch) })
+		copies.Go(func() error { return c.copyBatch(ctx, batch, to) })
 	}
 	return copies.Wait()
 }
 
-func (c *Collector) copyBatch(ctx context.Context, batch []*move) error {
+func (c *Collector) copyBatch(ctx context.Context, batch []*move, writer *client.BlobWriter) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -144,9 +147,11 @@ func (c *Collector) copyBatch(ctx context.Context, batch []*move) error {
 	if err != nil {
 		return err
 	}
-	copies, err := c.config.Blobs.Rewrite(ctx, payloads, c.borrowed)
+	copies, err := writer.Rewrite(ctx, payloads, c.borrowed)
 	for i, to := range copies {
-		c.copiedBytes.Add(to.Length)
+		if writer == c.config.Blobs {
+			c.copiedBytes.Add(to.Length)
+		}
 		c.config.Copied.Add(to.Length)
 		batch[i].to.Store(&to)
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/partition"
+	"strake/internal/stream"
 )
 
 const expiriesInFlight = 64
@@ -18,6 +19,8 @@ type livenessScan struct {
 	scanCost time.Duration
 	changes  uint64 // It shows at least so many of Collector.changes.
 	written  int64  // Likewise.
+
+	coolBytes map[stream.ExtentID]int64 // Of the spans that belong on hard disks. One that several rows have counts for each.
 }
 
 func (c *Collector) beginScan() *livenessScan {
@@ -50,6 +53,7 @@ func (c *Collector) takeLivenessScan(ctx context.Context, hasBlobs bool) (*liven
 	c.watch.begin()
 	c.schedule.recheckAt = time.Time{}
 	c.mu.Unlock()
+	isCool := c.coolRows()
 	if !hasBlobs && !expired {
 		return found, nil
 	}
@@ -58,6 +62,9 @@ func (c *Collector) takeLivenessScan(ctx context.Context, hasBlobs bool) (*liven
 	var expiries errgroup.Group
 	expiries.SetLimit(expiriesInFlight)
 	err := found.sweep(ctx, c.config.Rows, func(key []byte, row partition.Row) {
+		if isCool != nil && isCool(key, row) {
+			found.addCool(row.Spans)
+		}
 		if row.ExpiresAt.IsZero() || row.ExpiresAt.After(now) {
 			nextExpiry = earliest(nextExpiry, row.ExpiresAt)
 		} else {

@@ -30,12 +30,13 @@ func TestAnExtentStaysIfAWriteRefersToItDuringTheScan(t *testing.T) {
 		extents := []stream.Extent{{ID: wanted, Kind: stream.Blobs, Sealed: true}, {ID: garbage, Kind: stream.Blobs, Sealed: true}}
 		ended, end := context.WithCancel(t.Context())
 		end() // The set then commits nothing, and needs no manager.
-		set := client.New(client.Config{Endpoint: rpc.NewEndpoint("owner", rpctest.NewNetwork().Host("owner"), nil)}).Adopt(ended, stream.Owner{}, stream.SetState{Extents: extents, ReadersKnown: true})
+		streams := client.New(client.Config{Endpoint: rpc.NewEndpoint("owner", rpctest.NewNetwork().Host("owner"), nil)})
+		set := streams.Adopt(ended, stream.Owner{}, stream.SetState{Extents: extents, ReadersKnown: true})
 		synctest.Wait() // Its task of commits must see that before there is a drop to commit.
 
 		var c *Collector
 		write := func() { must.Succeed(t, c.Admit(Write{Extents: []stream.ExtentID{wanted}})) }
-		c = New(Config{Rows: overtakenRows{write}, Set: set, Now: time.Now})
+		c = New(Config{Rows: overtakenRows{write}, Streams: streams, Set: set, Now: time.Now})
 		found := must.Get(c.takeLivenessScan(t.Context(), true))
 		c.dropUnused(extents, found.live)
 

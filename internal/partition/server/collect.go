@@ -87,7 +87,7 @@ func (r *Range) newCollector() *collector.Collector {
 	s := r.server
 	return collector.New(collector.Config{
 		Rows: collectorRows{r}, Streams: s.config.Streams, Set: r.set, Blobs: r.blobs,
-		Expire: s.config.Application.Expire, Now: func() time.Time { return r.clock.Now().Time() },
+		Expire: s.config.Application.Expire, Cool: s.config.Application.Cool, Now: func() time.Time { return r.clock.Now().Time() },
 		Copied: &s.counters.collectedBytes, Memory: s.collectorMemory,
 	})
 }

@@ -42,6 +42,7 @@ type BlobWriter struct {
 	set        *Set
 	allocating wait.Slots // Held while asking the manager for an extent.
 
+	apart   bool // See OpenBlobsApart. It keeps no spare.
 	written atomic.Int64
 
 	requests *blobGroups
@@ -67,7 +68,7 @@ type blobExtent struct {
 	outgoing     bool // It is full, or is to be collected. It stays open only until the others can do without it.
 }
 
-// OpenBlobs returns the set's one blob writer. Even if the set has never had a blob it gets extents, since
+// OpenBlobs returns the writer of the set's blobs. Even if the set has never had a blob it gets extents, since
 // there may be no manager when the first comes.
 func (s *Set) OpenBlobs() *BlobWriter {
 	w := &BlobWriter{set: s, allocating: wait.NewSlots(1), unsealed: map[*blobExtent]bool{}}
@@ -75,6 +76,20 @@ func (s *Set) OpenBlobs() *BlobWriter {
 	go w.allocateAhead(1)
 	go w.replaceStale()
 	return w
+}
+
+// OpenBlobsApart returns a further writer, whose extents get only what it is given to Rewrite. The set knows nothing of it,
+// so nothing may refer to those before CloseApart, and none may be collected meanwhile.
+func (s *Set) OpenBlobsApart() *BlobWriter {
+	return &BlobWriter{set: s, apart: true, allocating: wait.NewSlots(1), unsealed: map[*blobExtent]bool{}}
+}
+
+// CloseApart is Close for such a writer.
+func (w *BlobWriter) CloseApart() {
+	for _, id := range w.close() {
+		w.set.Drop(id)
+	}
+	w.set.commitWanted.Notify()
 }
 
 // Written is the payload that has been appended so far.
@@ -133,7 +148,7 @@ func (w *BlobWriter) reserve(size int64, hedging bool) (extent *blobExtent, offs
 	if extent.sent >= maxBlobExtentBytes {
 		w.leaveLocked(extent)
 	}
-	if (full || offset == 0) && w.allocating.Taken() == 0 {
+	if (full || offset == 0) && !w.apart && w.allocating.Taken() == 0 {
 		go w.allocateAhead(openBlobExtents)
 	}
 	return extent, offset, transferTime(extent.sent - extent.acknowledged)
@@ -281,6 +296,8 @@ func (w *BlobWriter) allocate(ctx context.Context, request stream.AllocateReques
 	if !w.closed {
 		w.open, w.unsealed[extent] = append(w.open, extent), true
 		w.leaveNeedlessLocked()
+	} else if w.apart {
+		w.set.Drop(extent.id())
 	}
 	return nil
 }

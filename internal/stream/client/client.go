@@ -93,6 +93,7 @@ type Client struct {
 	searching         atomic.Bool // A search is under way, or has lately failed.
 	managerSilent     atomic.Bool
 	full, encrypted   atomic.Bool
+	HardDisks         HardDisks
 	informed          atomic.Bool // The manager has answered at least once.
 	freeCapacityBytes atomic.Int64
 	grantBytes        atomic.Int64 // As in stream.Space.
@@ -155,6 +156,8 @@ func (c *Client) askSpace(ctx context.Context) error {
 	if err == nil {
 		c.anyNodeAvoidable.Store(space.AnyNodeAvoidable)
 		c.full.Store(space.Full)
+		c.HardDisks.exist.Store(space.HardDisks)
+		c.HardDisks.roomBytes.Store(space.HardRoomBytes)
 		c.freeCapacityBytes.Store(space.FreeCapacityBytes)
 		c.grantBytes.Store(space.GrantBytes)
 		c.encrypted.Store(space.Encrypted)

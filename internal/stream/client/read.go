@@ -223,7 +223,9 @@ func (c *Client) readFrom(ctx context.Context, transfer *window.Transfer, extent
 		}
 		answered++
 		failure = c.offer(order[result.rank], result, request.Extent, accept)
-		if failure == nil {
+		if failure == nil && c.HardDisks.mayHold(extent) {
+			return nil
+		} else if failure == nil {
 			took := c.uptime() - result.askedAt
 			if !inBackground(request.Class) {
 				order[result.rank].health.Observe(health.Read, took-crossing)

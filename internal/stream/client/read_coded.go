@@ -233,7 +233,7 @@ func (f *stripeFetch) run(ctx context.Context, direct bool) ([]byte, error) {
 		if err := f.gather(ctx); err != nil {
 			return nil, err
 		}
-		if f.stripe[index] == nil && f.lateBy[index] > overtakingFactor*(c.uptime()-began) {
+		if f.stripe[index] == nil && !c.HardDisks.Exist() && f.lateBy[index] > overtakingFactor*(c.uptime()-began) {
 			f.holders[index].health.Eject(health.Read, briefEjection)
 		}
 	}
@@ -354,7 +354,7 @@ func (f *stripeFetch) await(ctx context.Context, timeout time.Duration) bool {
 	})
 	if err != nil {
 		f.failed[index], f.failure = true, err
-	} else if !inBackground(f.request.Class) && index == f.piece.Index { // The answers for a decode queue behind one another.
+	} else if !inBackground(f.request.Class) && index == f.piece.Index && !f.client.HardDisks.Exist() { // The answers for a decode queue behind one another.
 		took := f.client.uptime() - result.askedAt
 		holder.health.Observe(health.Read, took-f.transferTime())
 		if !holder.peer.Local() {

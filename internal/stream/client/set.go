@@ -144,7 +144,12 @@ func (s *Set) ShareUsage(usage []stream.Usage) ([]stream.Usage, error) {
 	return askManager(s.ctx, s.client, stream.ShareUsage, stream.UsageRequest{Set: s.owner.Set, Usage: usage})
 }
 
-// UseReserve calls use with the bytes that BlobWriter.WriteToReserve may take meanwhile, if it is this set's turn
+// Demote is stream.Demote.
+func (s *Set) Demote(request stream.DemoteRequest) ([]stream.ExtentID, error) {
+	return askManager(s.ctx, s.client, stream.Demote, request)
+}
+
+// UseReserve calls use with the bytes that BlobWriter.Rewrite may take from the reserves meanwhile, if it is this set's turn
 // and there are at least leastBytes.
 func (s *Set) UseReserve(leastBytes int64, use func(bytes int64) error) error {
 	bytes, err := askManager(s.ctx, s.client, stream.UseReserve, stream.UseReserveRequest{Set: s.owner.Set, LeastBytes: leastBytes})

@@ -46,7 +46,7 @@ func (s *store) create(manager coordinator.Epoch, p purpose, id stream.ExtentID)
 	if err := cmp.Or(s.obeyLocked(manager), s.health.outOfService()); err != nil || s.table.replicas[id] != nil {
 		return err
 	}
-	if s.leaving.Load() || !s.space.takesReplicaLocked(p) {
+	if s.hard || s.leaving.Load() || !s.space.takesReplicaLocked(p) {
 		return errFull
 	}
 	name := fileName{extent: id, generation: s.table.newGenerationLocked(), stage: stageOpen}

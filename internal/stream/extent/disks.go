@@ -15,6 +15,7 @@ type Disk struct {
 	FS      disk.FS // The node's alone, until the disk is released or Run returns.
 	Err     error   // Why there is no FS, if there is none.
 	ForLogs bool    // It takes the logs, and other extents only if no other disk can.
+	Hard    bool    // It takes only the copies that ask for a hard disk.
 	Volume  uint64  // Disks with the same one share their free space, unless it is zero.
 
 	// Prepare, if not nil, gives the disk in full, and only Name is needed here. It is for Open, and for work that may hang with the disk.
@@ -131,7 +132,7 @@ func dropDuplicates(newcomer *store, others []*store) {
 		for _, held := range other.table.states() {
 			switch rival, both := arrived[held.Extent]; {
 			case !both:
-			case supplants(rival, held, status):
+			case supplants(rival, held, status), newcomer.hard && !other.hard && rival == held && held.Sealed: // A move was interrupted at its end.
 				other.table.discard(held.Extent)
 			default:
 				newcomer.table.discard(held.Extent)

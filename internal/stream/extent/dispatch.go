@@ -32,14 +32,19 @@ func (n *Node) obey(manager coordinator.Epoch) (err error) {
 	return err
 }
 
-// place chooses the store for a new replica.
+// place chooses the store for a new replica. That is a hard disk only if it is to be, or if the node has nothing else.
 func (n *Node) place(p purpose) *store {
 	stores := n.stores()
+	if other := func(s *store) bool { return s.hard != p.hard }; slices.ContainsFunc(stores, other) {
+		if suited := slices.DeleteFunc(slices.Clone(stores), other); len(suited) > 0 {
+			stores = suited
+		}
+	}
 	disks := describe(stores)
 	forBlobs := blobDisks(stores, disks)
 	candidates := make([]candidate, len(stores))
 	for i, s := range stores {
-		candidates[i] = candidate{working: disks[i].Failure == "" && !s.leaving.Load() && (p.kind != stream.Blobs || forBlobs[i]), forLogs: s.forLogs.Load()}
+		candidates[i] = candidate{working: disks[i].Failure == "" && !s.leaving.Load() && (p.kind != stream.Blobs || forBlobs[i] || p.hard), forLogs: s.forLogs.Load()}
 		if s.space.takesReplica(p) {
 			candidates[i].freeBytes = disks[i].FreeBytes
 		}
@@ -47,15 +52,15 @@ func (n *Node) place(p purpose) *store {
 	return stores[chooseDisk(candidates, p.kind == stream.Log, rand.Float64())]
 }
 
-// blobDisks says which disks take blobs. One that is for logs keeps its space for the journal, unless no other works.
+// blobDisks says which disks take new blobs. One that is for logs keeps its space for the journal, unless no other works.
 func blobDisks(stores []*store, disks []stream.DiskStatus) []bool {
 	takes := make([]bool, len(stores))
 	for i, s := range stores {
-		takes[i] = disks[i].Failure == "" && !s.forLogs.Load() && !s.leaving.Load()
+		takes[i] = disks[i].Failure == "" && !s.hard && !s.forLogs.Load() && !s.leaving.Load()
 	}
 	if !slices.Contains(takes, true) {
-		for i := range stores {
-			takes[i] = disks[i].Failure == ""
+		for i, s := range stores {
+			takes[i] = disks[i].Failure == "" && !s.hard
 		}
 	}
 	return takes
@@ -119,7 +124,7 @@ func (n *Node) addReplicas(request stream.CreateRequest) (used map[*store]bool, 
 		return nil, err
 	}
 	used = map[*store]bool{}
-	p := purpose{request.Kind, request.FromReserve}
+	p := purpose{kind: request.Kind, fromReserve: request.FromReserve}
 	for _, id := range request.Extents {
 		s := n.storeOf(id)
 		if !s.table.has(id) {
@@ -244,7 +249,7 @@ func (n *Node) copyExtent(request stream.CopyRequest) (rpc.None, error) {
 func (n *Node) startCopy(request stream.CopyRequest) (*store, *copyJob, error) {
 	n.placing.Lock()
 	defer n.placing.Unlock()
-	target := n.place(purpose{kind: request.Extent.Kind})
+	target := n.place(purpose{kind: request.Extent.Kind, hard: request.Hard})
 	for _, s := range n.stores() {
 		if s.copier.copying(request.Extent.ID) && s.status().Failure == "" {
 			target = s
@@ -252,6 +257,9 @@ func (n *Node) startCopy(request stream.CopyRequest) (*store, *copyJob, error) {
 	}
 	if err := n.obey(request.Manager); err != nil {
 		return nil, nil, err
+	}
+	if target.hard != request.Hard { // The manager records the class that it has asked for.
+		return nil, nil, rpc.Errorf(rpc.Unavailable, "extent %d cannot be copied to that class of disk at present", request.Extent.ID)
 	}
 	job, err := target.startCopy(request)
 	return target, job, err

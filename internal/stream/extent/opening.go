@@ -97,7 +97,7 @@ func (n *Node) openDisks() error {
 		case !done && o.disk.Unlisted:
 			n.leftOpening[o.disk.Name], late = true, append(late, o)
 		case !done:
-			s, err := openStore(&n.config, Disk{Name: o.disk.Name, Err: errStuck})
+			s, err := openStore(&n.config, Disk{Name: o.disk.Name, Hard: o.disk.Hard, Err: errStuck})
 			s.stuck = true
 			stores, failures, late = append(stores, s), append(failures, err), append(late, o)
 		case o.disk.Unlisted && (o.err != nil || slices.ContainsFunc(added, func(s *store) bool { return s.isWholeCopyOf(o.store) })):

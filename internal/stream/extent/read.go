@@ -31,6 +31,7 @@ type reader struct {
 	quick                   [quickReadPools]readPool // Each has one worker, so an extent's reads keep their order.
 	small, bulk, background readPool
 	direct                  directReads
+	sequential              *sequentialReads // Nil unless it is a hard disk.
 
 	inline atomic.Int32 // The calls of readInline that are under way.
 
@@ -175,6 +176,10 @@ func (rd *reader) read(q stream.ReadRequest, dst []byte) (stored []byte, err err
 		r := rd.table.replicas[q.Extent]
 		found := r != nil && q.Offset+q.Length <= r.length
 		var cached [][]byte
+		var sealedLength int64
+		if found && r.sealed {
+			sealedLength = r.length
+		}
 		if found {
 			cached = r.cached.suffix(q.Offset, q.Offset+q.Length)
 		}
@@ -184,6 +189,9 @@ func (rd *reader) read(q stream.ReadRequest, dst []byte) (stored []byte, err err
 		}
 		if dst == nil {
 			dst = buffer.Get(int(q.Length))
+		}
+		if rd.sequential != nil && sealedLength > 0 && q.Class > admission.Bulk && rd.sequential.read(rd.io, q, r, sealedLength, dst) {
+			return dst, nil
 		}
 		err = rd.io.readReplica(accessFor(q), r, fillEnd(dst, cached), q.Offset)
 		if rpc.CodeOf(err) == rpc.Corrupt {

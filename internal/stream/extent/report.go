@@ -66,14 +66,15 @@ func (c *Counters) add(more Counters) {
 // Stats describes a node, or one of its disks.
 type Stats struct {
 	Counters
-	Replicas, DamagedReplicas int
-	RunningCopies             int
-	UsedBytes                 int64 // The journal included.
-	JournalBytes              int64
-	RetainedBytes             int64 // Of the journal, outside its ring.
-	FreeBytes                 int64
-	BudgetBytes               int64 // That the scheduler lets be in flight beside the journal.
-	Failed                    bool  // Some disk has failed, or is hung.
+	Replicas, DamagedReplicas    int
+	RunningCopies                int
+	UsedBytes                    int64 // The journal included.
+	JournalBytes                 int64
+	RetainedBytes                int64 // Of the journal, outside its ring.
+	FreeBytes                    int64
+	HardUsedBytes, HardFreeBytes int64 // Of its hard disks, which UsedBytes and FreeBytes leave out.
+	BudgetBytes                  int64 // That the scheduler lets be in flight beside the journal.
+	Failed                       bool  // Some disk has failed, or is hung.
 }
 
 // Stats never waits for a disk.
@@ -84,10 +85,13 @@ func (n *Node) Stats() (sum Stats) {
 		sum.Replicas += stats.Replicas
 		sum.DamagedReplicas += stats.DamagedReplicas
 		sum.RunningCopies += stats.RunningCopies
-		sum.UsedBytes += stats.UsedBytes
+		if s.hard {
+			sum.HardUsedBytes, sum.HardFreeBytes = sum.HardUsedBytes+stats.UsedBytes, sum.HardFreeBytes+stats.FreeBytes
+		} else {
+			sum.UsedBytes, sum.FreeBytes = sum.UsedBytes+stats.UsedBytes, sum.FreeBytes+stats.FreeBytes
+		}
 		sum.JournalBytes += stats.JournalBytes
 		sum.RetainedBytes += stats.RetainedBytes
-		sum.FreeBytes += stats.FreeBytes
 		sum.BudgetBytes += stats.BudgetBytes
 		sum.Failed = sum.Failed || stats.Failed
 	}
@@ -175,7 +179,9 @@ func (n *Node) report() stream.NodeReport {
 	stores := n.stores()
 	report := stream.NodeReport{Node: n.config.Self, ProcessIncarnation: n.config.ProcessIncarnation, Failed: true, Disks: describe(stores)}
 	for i, takesBlobs := range blobDisks(stores, report.Disks) {
-		report.UsedBytes += report.Disks[i].UsedBytes
+		if !stores[i].hard {
+			report.UsedBytes += report.Disks[i].UsedBytes
+		}
 		if takesBlobs {
 			report.Failed, report.FreeBytes = false, report.FreeBytes+report.Disks[i].FreeBytes
 		}
@@ -205,7 +211,7 @@ func (s *store) status() stream.DiskStatus {
 	status := stream.DiskStatus{
 		Name: s.name, Volume: s.volume, Opening: s.opening, Mendings: s.table.mendings, ScrubbedAt: s.scrubber.scrubbedAt.Load(),
 		Unlisted: s.unlisted.Load(), UsedBytes: s.table.fileBytes + journalBytes, FreeBytes: max(0, s.space.freeBytes-s.limits.ReserveBytes),
-		ForLogs: s.forLogs.Load(),
+		ForLogs: s.forLogs.Load(), Hard: s.hard,
 	}
 	if s.leaving.Load() {
 		status.FreeBytes = 0

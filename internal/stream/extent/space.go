@@ -17,6 +17,7 @@ import (
 type purpose struct {
 	kind        stream.Kind
 	fromReserve bool
+	hard        bool // It is for a hard disk.
 }
 
 // minFileBytes is the free capacity without which no table or blob extent is created. It keeps a full cluster

@@ -57,6 +57,7 @@ type store struct {
 	name     string
 	volume   uint64
 	opening  uint64 // A random number, which is new each time that a disk is opened.
+	hard     bool
 	forLogs  atomic.Bool
 	stuck    bool        // The store stands in for a disk that is still being opened.
 	unlisted atomic.Bool // It is to be emptied (leaving.go),
@@ -121,6 +122,7 @@ func newStore(node *Config, d Disk) *store {
 		node:            node,
 		name:            d.Name,
 		volume:          d.Volume,
+		hard:            d.Hard,
 		opening:         rand.Uint64(),
 		limits:          node.Limits.withDefaults(),
 		log:             node.Log.With("disk", d.Name),
@@ -129,6 +131,9 @@ func newStore(node *Config, d Disk) *store {
 		life:            newLifecycle(),
 		nodeListChanged: wait.NewSignal(),
 		savingNodeList:  wait.NewSlots(1),
+	}
+	if d.Hard {
+		s.scheduler = scheduler.ForHardDisk()
 	}
 	s.forLogs.Store(d.ForLogs)
 	s.files = newFileCache(s.fs, len(node.Disks))
@@ -158,6 +163,9 @@ func (s *store) connect(j *journal.Journal) {
 	s.fileWriter = &fileWriter{life: s.life, io: s.io, table: s.table, space: s.space, journal: s.journalWriter}
 	s.scrubber = newScrubber(s.life, s.fs, s.io, s.table)
 	s.reader = newReader(s.life, s.io, s.table, s.scrubber.queueCheck)
+	if s.hard {
+		s.reader.sequential = newSequentialReads()
+	}
 	s.reclaimer = &reclaimer{
 		life: s.life, fs: s.fs, io: s.io, writer: s.journalWriter, table: s.table, health: s.health, space: s.space, limits: s.limits, log: s.log,
 	}

@@ -57,8 +57,3 @@ func (e *extent) mayRecoverByItself() bool {
 	}
 	return true
 }
-
-// hasHeadroom reports whether the node could take so many bytes, and still be far from full.
-func (n *node) hasHeadroom(bytes int64) bool {
-	return n.freeAfterCopying(bytes) > n.reserveBytes()+n.capacityBytes()/headroomDivisor
-}

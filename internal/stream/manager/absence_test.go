@@ -131,7 +131,7 @@ func TestALastCopyFillsANodeOnlyIfNoOtherWillDo(t *testing.T) {
 	nodes[0].condition, nodes[1].condition, nodes[2].condition = sound, away, away
 	cramped, spacious := nodes[3], nodes[4]
 	cramped.usedBytes, cramped.freeBytes = 1<<40, 1<<40/headroomDivisor
-	repairer := newRepairer(&leadership{random: rand.New(rand.NewPCG(1, 0))}, nil, nil)
+	repairer := newRepairer(&leadership{random: rand.New(rand.NewPCG(1, 0))}, new(metadata), nil)
 	for range 100 {
 		if plan, _ := repairer.planRepair(e, nodes[3:]); plan.target != spacious {
 			t.Fatal("the copy did not go to the node with space")

@@ -34,13 +34,13 @@ func (a *aging) advance(now time.Duration, nextID stream.ExtentID) {
 }
 
 // balance moves replicas, one at a time, to each node that has far less than
-// its share for the size of its disk. It runs only while no repair is waiting.
+// its share for the size of its SSDs. It runs only while no repair is waiting.
 // It first lets moveFragments have its turn.
 func (rp *repairer) balance(moveFragments func(meanFill float64)) {
 	var stored, capacity float64
 	for _, n := range rp.meta.nodes {
 		if n.eligible() {
-			stored, capacity = stored+float64(n.sealedBytes), capacity+float64(n.capacityBytes())
+			stored, capacity = stored+float64(n.ssdBytes()), capacity+float64(n.capacityBytes())
 		}
 	}
 	if capacity == 0 {
@@ -51,7 +51,7 @@ func (rp *repairer) balance(moveFragments func(meanFill float64)) {
 	for _, n := range rp.meta.nodes {
 		n.needy = needy(n, stored/capacity)
 		if n.needy && n.eligible() {
-			rp.balanceBytesLeft += int64(needyUntilShare*stored/capacity*float64(n.capacityBytes())) - n.sealedBytes
+			rp.balanceBytesLeft += int64(needyUntilShare*stored/capacity*float64(n.capacityBytes())) - n.ssdBytes()
 		}
 		if n.takesMove(rp.now) {
 			rp.moveTo(n, stored/capacity)
@@ -64,14 +64,14 @@ func (n *node) takesMove(now time.Duration) bool {
 }
 
 func needy(n *node, meanFill float64) bool {
-	share, held := meanFill*float64(n.capacityBytes()), float64(n.sealedBytes)
+	share, held := meanFill*float64(n.capacityBytes()), float64(n.ssdBytes())
 	return (held < needyBelowShare*share || n.needy && held < needyUntilShare*share) && share-held >= minDeficitBytes
 }
 
 // worthMoving holds only if the donor stays the fuller of the two, so that no
 // move can be a reason to move back.
 func worthMoving(bytes int64, donor, target *node, meanFill float64) bool {
-	fill := func(n *node, change int64) float64 { return float64(n.sealedBytes+change) / float64(n.capacityBytes()) }
+	fill := func(n *node, change int64) float64 { return float64(n.ssdBytes()+change) / float64(n.capacityBytes()) }
 	return bytes > 0 && fill(donor, 0) > meanFill && fill(donor, -bytes) >= fill(target, bytes)
 }
 
@@ -82,7 +82,7 @@ func (rp *repairer) moveTo(target *node, meanFill float64) {
 			continue
 		}
 		e := donor.replicas[rp.random.IntN(len(donor.replicas))]
-		if rp.mayMove(e, donor) && e.keepsThreeRacks(donor, target) && !target.barred[e.id] && !target.mayHaveMore(e) && target.hasSpace(e.length) && worthMoving(e.length, donor, target, meanFill) {
+		if rp.mayMove(e, donor) && e.keepsThreeRacks(donor, target) && !target.barred[e.id] && !target.mayHaveMore(e) && target.ssd().hasSpace(e.length) && worthMoving(e.length, donor, target, meanFill) {
 			sources := []*node{donor, e.nodes[(e.slot(donor)+1)%stream.Replicas], e.nodes[(e.slot(donor)+2)%stream.Replicas]}
 			rp.startCopy(copyPlan{extent: e, sources: sources, target: target, donor: donor, class: admission.Compaction})
 			return
@@ -95,7 +95,7 @@ func (rp *repairer) mayMove(e *extent, donor *node) bool {
 	_, resting := rp.retryAt[e]
 	lasting := e.sealed && e.kind != stream.Log && e.listings > 0 && e.id < rp.aging.oldBelow
 	ownersCopy := e.kind == stream.Rows && e.slot(donor) == 0 // Its owner preferred that node, and reads from it.
-	return lasting && !ownersCopy && !resting && rp.copying[e] == nil && e.secure()
+	return lasting && !e.isOnHardDisks() && !ownersCopy && !resting && rp.copying[e] == nil && e.secure()
 }
 
 // keepsThreeRacks reports whether the replicas would still be in three racks with the donor's on target.

@@ -118,6 +118,7 @@ type cluster struct {
 type server struct {
 	rpc.Node
 	disk     *disktest.Memory
+	hard     *disktest.Memory // Nil unless it has a hard disk too.
 	endpoint *rpc.Endpoint
 	node     *extentnode.Node
 	stop     func()      // Nil unless it runs.
@@ -177,9 +178,14 @@ func (c *cluster) start(ids ...string) {
 		s := c.nodes[id]
 		fs, err := s.disk.Mount()
 		c.must(err)
+		disks, hard := []extentnode.Disk{{FS: fs}}, s.hard
+		if hard != nil {
+			fs, err := hard.Mount()
+			disks = append(disks, extentnode.Disk{Name: "hard", FS: fs, Err: err, Hard: true})
+		}
 		endpoint := c.network.Endpoint(c, s.Addr)
 		node, err := extentnode.Open(extentnode.Config{
-			Self: s.Node, Disks: []extentnode.Disk{{FS: fs}}, Endpoint: endpoint, Leader: mutable{endpoint.Peer(coordinatorAddr), &s.mute}, Log: quiet,
+			Self: s.Node, Disks: disks, Endpoint: endpoint, Leader: mutable{endpoint.Peer(coordinatorAddr), &s.mute}, Log: quiet,
 			Limits: extentnode.Limits{ReserveBytes: 1}, OnEncoded: s.onEncoded,
 		})
 		c.must(err)
@@ -190,6 +196,9 @@ func (c *cluster) start(ids ...string) {
 		s.stop = func() {
 			endpoint.Close()
 			s.disk.Crash()
+			if hard != nil {
+				hard.Crash()
+			}
 			cancel()
 			<-ended
 		}

@@ -64,6 +64,10 @@ func (f *codedFaults) round() {
 }
 
 func (f *codedFaults) harmDisk(s *server) {
+	if s.hard != nil && f.random.IntN(2) == 0 {
+		f.harmHardDisk(s)
+		return
+	}
 	switch f.random.IntN(5) {
 	case 0:
 		f.restartWith(s.ID, disktest.Image{})
@@ -74,6 +78,16 @@ func (f *codedFaults) harmDisk(s *server) {
 	case 4:
 		s.disk.LoseWrites(2)
 	}
+}
+
+func (f *codedFaults) harmHardDisk(s *server) {
+	if f.random.IntN(2) == 0 {
+		s.hard.FlipBit()
+		return
+	}
+	f.kill(s.ID)
+	s.hard.Restore(disktest.Image{})
+	f.start(s.ID)
 }
 
 func (f *codedFaults) disturb(s *server) {

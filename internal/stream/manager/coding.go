@@ -13,6 +13,7 @@ type coding struct {
 	fragments []fragment // By index, so no index can count twice.
 	code      stream.Code
 	crowded   indexSet // Those that were adopted in a rack that has another, because the extent was otherwise lost.
+	hard      indexSet // Those that were made on hard disks.
 
 	broken   indexSet // Those that are known to be missing, short, damaged or wrong.
 	wrong    indexSet // Those that have good checksums and not the proved digest, which their nodes cannot tell.

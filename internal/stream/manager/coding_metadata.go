@@ -54,7 +54,7 @@ func (md *metadata) attachFragment(e *extent, index int) {
 	if f, id := &e.coding.fragments[index], e.fragmentID(index); f.node != nil {
 		f.position = int32(len(f.node.fragments))
 		f.node.fragments = append(f.node.fragments, id)
-		f.node.sealedBytes += e.fragmentBytes()
+		f.node.hold(e.fragmentBytes(), e.coding.hard.has(index))
 		f.node.touch(id)
 	}
 }
@@ -68,7 +68,7 @@ func (md *metadata) detachFragment(e *extent, index int) {
 		_, movedIndex, _ := moved.Fragment()
 		n.fragments[f.position], md.extents[moved.Whole()].coding.fragments[movedIndex].position = moved, f.position
 		n.fragments = n.fragments[:last]
-		n.sealedBytes -= e.fragmentBytes()
+		n.hold(-e.fragmentBytes(), e.coding.hard.has(index))
 		n.touch(e.fragmentID(index))
 	}
 }
@@ -103,12 +103,12 @@ func (md *metadata) setCoding(e *extent, c *coding, now time.Duration) {
 }
 
 // setReplicas gives a coded extent three replicas that are whole, or none if nodes is zero.
-func (md *metadata) setReplicas(e *extent, nodes [stream.Replicas]*node, now time.Duration) {
+func (md *metadata) setReplicas(e *extent, nodes [stream.Replicas]*node, hard indexSet, now time.Duration) {
 	md.account(e, -1)
 	for slot := range e.holders() {
 		e.detach(slot)
 	}
-	e.nodes, e.broken = nodes, [stream.Replicas]bool{}
+	e.nodes, e.hard, e.broken = nodes, hard, [stream.Replicas]bool{}
 	e.checkForms()
 	for slot := range e.holders() {
 		e.attach(slot)
@@ -117,11 +117,12 @@ func (md *metadata) setReplicas(e *extent, nodes [stream.Replicas]*node, now tim
 	md.noteOverlap(e, now)
 }
 
-// moveFragment records that a fragment is now on another node.
-func (md *metadata) moveFragment(e *extent, index int, to *node) {
+// moveFragment records that a fragment is now on another node, or another class of disk.
+func (md *metadata) moveFragment(e *extent, index int, to *node, hard bool) {
 	c := e.coding
 	md.detachFragment(e, index)
 	c.fragments[index].node = to
+	c.hard.set(index, hard)
 	md.attachFragment(e, index)
 	c.crowded.set(index, true)
 	c.reviewCrowded()

@@ -20,7 +20,8 @@ const conversionClass = admission.Compaction
 type conversion struct {
 	extent  *extent
 	code    stream.Code
-	targets []*node // By index, each in a rack of its own.
+	targets []*node  // By index, each in a rack of its own.
+	hard    indexSet // The parts that are made on hard disks.
 }
 
 // part describes what the target with that index makes.
@@ -58,8 +59,8 @@ func (cv *converter) launch(c conversion) {
 	for index, n := range c.targets {
 		n.checkCommandable()
 		n.copiesIn++
-		requests[index] = stream.CopyRequest{Manager: cv.term.Epoch(), Extent: c.part(index), Whole: c.whole(index), Class: conversionClass}
-		peers[index], arrivals[index] = cv.peer(n), n.expect(c.part(index).Length)
+		requests[index] = stream.CopyRequest{Manager: cv.term.Epoch(), Extent: c.part(index), Whole: c.whole(index), Class: conversionClass, Hard: c.hard.has(index)}
+		peers[index], arrivals[index] = cv.peer(n), n.expect(c.part(index).Length, c.hard.has(index))
 	}
 	cv.running[e] = true
 	errand := cv.beginErrand(c.targets...)
@@ -159,7 +160,7 @@ func (cv *converter) prove(c conversion, fragmentBytes int64, class admission.Cl
 
 // coding is the record of the targets' fragments.
 func (c conversion) coding(digests []uint32) *coding {
-	made := &coding{code: c.code, fragments: make([]fragment, len(c.targets))}
+	made := &coding{code: c.code, hard: c.hard, fragments: make([]fragment, len(c.targets))}
 	for index, n := range c.targets {
 		made.fragments[index] = fragment{node: n, digest: digests[index]}
 		made.crowded.set(index, true)
@@ -182,7 +183,7 @@ func (cv *converter) finish(c conversion, proof stream.Proof, err error) error {
 		}
 		return err
 	case c.code == stream.NoCode:
-		cv.meta.setReplicas(e, [stream.Replicas]*node(c.targets), cv.now)
+		cv.meta.setReplicas(e, [stream.Replicas]*node(c.targets), c.hard, cv.now)
 		e.checkRacks()
 	default:
 		cv.meta.setCoding(e, c.coding(proof.Digests), cv.now)

@@ -127,13 +127,20 @@ func (cv *converter) start(c conversion, width int) bool {
 		tolerated |= ejected
 	}
 	var taken racks
+	hard := cv.meta.belongsOnHardDisks(c.extent, cv.now)
 	for index := range width {
 		part := c.part(index)
+		takesHardDisk := func(n *node) bool { return hard && n.hard.hasHeadroom(part.Length) }
 		target := pick(cv.meta.nodes, func(n *node) objection {
 			if !n.takesCopies() || n.copiesIn > 0 || taken.has(n.Rack) || n.barred[part.ID] || objectionTo(n, cv.now)&^tolerated != 0 {
 				return ruledOut
 			}
-			if cv.now < cv.freedAt && !n.hasRoom(part.Length) {
+			if takesHardDisk(n) {
+				return objectionToHardCopy(n, part.Length, cv.now)
+			} else if c.extent.isOnHardDisks() { // It keeps its form rather than come back to the SSDs.
+				return ruledOut
+			}
+			if cv.now < cv.freedAt && !n.ssd().hasRoom(part.Length) {
 				return ruledOut
 			}
 			return objectionToCopy(n, spaceToCode(n, c.extent, part.Length), needsHeadroom, cv.now)
@@ -141,6 +148,7 @@ func (cv *converter) start(c conversion, width int) bool {
 		if target == nil {
 			return false
 		}
+		c.hard.set(index, takesHardDisk(target))
 		c.targets, taken = append(c.targets, target), append(taken, target.Rack)
 	}
 	cv.launch(c)
@@ -189,7 +197,7 @@ func (cv *converter) endOverlaps() {
 			for slot, n := range e.holders() {
 				n.discard(e.id, !e.broken[slot] && n.reconciled)
 			}
-			cv.meta.setReplicas(e, [stream.Replicas]*node{}, cv.now)
+			cv.meta.setReplicas(e, [stream.Replicas]*node{}, 0, cv.now)
 			cv.record(e)
 		}
 	}

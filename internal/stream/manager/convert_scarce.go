@@ -23,7 +23,7 @@ func (cv *converter) isPressed() bool {
 }
 
 func (nodes nodeSet) racksWithHeadroom() int {
-	return nodes.countAllRacks(func(n *node) bool { return n.eligible() && n.hasHeadroom(0) })
+	return nodes.countAllRacks(func(n *node) bool { return n.eligible() && n.ssd().hasHeadroom(0) })
 }
 
 // spaceToCode is what a node needs to take a fragment. One that will get nothing back must keep room for another.
@@ -44,7 +44,7 @@ func (cv *converter) isScarce(code stream.Code) bool {
 func (cv *converter) mostRelieving() (best *extent) {
 	spare := map[*node]int64{}
 	for _, n := range cv.meta.nodes {
-		spare[n] = n.freeAfterCopying(0) - n.reserveBytes()/2
+		spare[n] = n.ssd().freeAfterCopying(0) - n.reserveBytes()/2
 	}
 	for e := range cv.meta.overlapping {
 		for _, n := range e.holders() {

@@ -21,6 +21,7 @@ type copyPlan struct {
 	sources []*node
 	target  *node
 	donor   *node           // In a move for balance, the node that is to give up its replica.
+	hard    bool            // It is to be on a hard disk.
 	class   admission.Class // The nodes pace it by this.
 }
 
@@ -40,20 +41,31 @@ func (p copyPlan) occupy(sign int) {
 type arrival struct {
 	node  *node
 	bytes int64
+	hard  bool
 	began storageVersion
 }
 
-func (n *node) expect(bytes int64) arrival {
-	n.bytesArriving += bytes
-	return arrival{n, bytes, n.storageVersion()}
+func (n *node) expect(bytes int64, hard bool) arrival {
+	a := arrival{n, bytes, hard, n.storageVersion()}
+	_, _, arriving := a.counts()
+	*arriving += bytes
+	return a
+}
+
+func (a arrival) counts() (used, free, arriving *int64) {
+	if r := &a.node.hard; a.hard {
+		return &r.usedBytes, &r.freeBytes, &r.bytesArriving
+	}
+	return &a.node.usedBytes, &a.node.freeBytes, &a.node.bytesArriving
 }
 
 // end reports false, and has an inventory taken, if the copy may have gone again.
 func (a arrival) end(arrived bool, now time.Duration) (kept bool) {
 	n := a.node
-	n.bytesArriving -= a.bytes
+	used, free, arriving := a.counts()
+	*arriving -= a.bytes
 	if arrived { // Its next heartbeat will say so, but many copies may be planned before that.
-		n.usedBytes, n.freeBytes = n.usedBytes+a.bytes, max(0, n.freeBytes-a.bytes)
+		*used, *free = *used+a.bytes, max(0, *free-a.bytes)
 	}
 	if n.storageVersion() != a.began {
 		n.inventoryAt = now
@@ -62,7 +74,7 @@ func (a arrival) end(arrived bool, now time.Duration) (kept bool) {
 }
 
 func (rp *repairer) startCopy(plan copyPlan) {
-	request := stream.CopyRequest{Manager: rp.term.Epoch(), Extent: plan.extent.describe(), Class: plan.class}
+	request := stream.CopyRequest{Manager: rp.term.Epoch(), Extent: plan.extent.describe(), Class: plan.class, Hard: plan.hard}
 	if request.Extent.Coding != nil {
 		request.Whole = new(plan.extent.describe())
 	}
@@ -73,7 +85,7 @@ func (rp *repairer) startCopy(plan copyPlan) {
 	plan.target.checkCommandable()
 	rp.copying[plan.extent] = plan.target
 	plan.occupy(+1)
-	go rp.copy(rp.beginErrand(plan.target), plan, plan.target.expect(request.Extent.Length), rp.peer(plan.target), request)
+	go rp.copy(rp.beginErrand(plan.target), plan, plan.target.expect(request.Extent.Length, plan.hard), rp.peer(plan.target), request)
 }
 
 func (rp *repairer) copy(errand *errand, plan copyPlan, arrival arrival, peer *rpc.Peer, request stream.CopyRequest) {
@@ -117,10 +129,10 @@ func (rp *repairer) finishCopy(plan copyPlan, err error) {
 	rp.bytesCopied += e.length
 	switch {
 	case e.slot(target) >= 0:
-		rp.replace(e, e.slot(target), target)
-	case rp.adopt(e, target):
+		rp.replace(e, e.slot(target), target, plan.hard)
+	case rp.adopt(e, target, plan.hard):
 	case plan.donor != nil && e.keepsThreeRacks(plan.donor, target):
-		rp.replace(e, e.slot(plan.donor), target)
+		rp.replace(e, e.slot(plan.donor), target, plan.hard)
 	default:
 		target.discard(e.id, true)
 		rp.assessor.assess(e)

@@ -42,30 +42,45 @@ func (n *node) hasUnlistedDisk() bool {
 }
 
 // roomWithoutUnlisted is what the node would have above its reserve once it had emptied its unlisted disks on to its others.
-// It is negative if those cannot take it all.
-func (n *node) roomWithoutUnlisted() int64 {
+// It is negative if those cannot take it all. Hard disks count only if that is asked for.
+func (n *node) roomWithoutUnlisted(withHard bool) int64 {
 	var toMove int64
 	freeBytes := map[bool]int64{} // By whether the disks are for logs.
 	for _, d := range n.disks {
-		if d.Unlisted {
+		if d.Unlisted && (withHard || !d.Hard) {
 			toMove += d.UsedBytes
-		} else if d.Failure == "" && n.eligible() {
+		} else if !d.Hard && d.Failure == "" && n.eligible() {
 			freeBytes[d.ForLogs] += d.FreeBytes
 		}
 	}
-	free, hasDataDisk := freeBytes[false]
+	left, hasDataDisk := n.ssd(), false
+	left.freeBytes, hasDataDisk = freeBytes[false]
 	if !hasDataDisk {
-		free = freeBytes[true]
+		left.freeBytes = freeBytes[true]
 	}
-	return max(0, free-n.reserveWith(free)) - toMove
+	if withHard && n.eligible() {
+		_, hardFree := stream.Volumes{}.Hard(slices.DeleteFunc(slices.Clone(n.disks), func(d stream.DiskStatus) bool { return d.Unlisted }))
+		toMove -= max(0, hardFree-n.hard.reserveBytes())
+	}
+	return max(0, left.freeBytes-left.reserveBytes()) - toMove
 }
 
-// haveRoomToEmpty reports whether a rack's unlisted disks can be emptied with room left. What does not fit in the rack
-// cannot go to the two that have its other replicas, and those may be the roomiest.
+// haveRoomToEmpty reports whether a rack's unlisted disks can be emptied with room left. What is on SSDs must fit on SSDs.
 func (nodes nodeSet) haveRoomToEmpty(rack string) bool {
+	empties := func(hard bool) bool {
+		return slices.ContainsFunc(nodes, func(n *node) bool {
+			return n.Rack == rack && slices.ContainsFunc(n.disks, func(d stream.DiskStatus) bool { return d.Unlisted && d.Hard == hard })
+		})
+	}
+	hard := empties(true)
+	return (!hard || nodes.fitUnlisted(rack, true)) && (hard && !empties(false) || nodes.fitUnlisted(rack, false))
+}
+
+// fitUnlisted allows for what does not fit in the rack being unable to go to the two that have its other replicas, which may be the roomiest.
+func (nodes nodeSet) fitUnlisted(rack string, withHard bool) bool {
 	rooms := map[string]int64{}
 	for _, n := range nodes {
-		rooms[n.Rack] += n.roomWithoutUnlisted()
+		rooms[n.Rack] += n.roomWithoutUnlisted(withHard)
 	}
 	room := rooms[rack]
 	delete(rooms, rack)

@@ -24,7 +24,8 @@ type extent struct {
 	coding       *coding                // Nil unless it has fragments.
 	key          *keyring.DataKey       // Nil unless it is encrypted.
 	kind         stream.Kind
-	writerLists  bool // The writer has not dropped it, though a relink may have retired the writer.
+	hard         indexSet // The slots whose replicas were copied to hard disks.
+	writerLists  bool     // The writer has not dropped it, though a relink may have retired the writer.
 	sealed       bool
 	unconfirmed  bool
 	dropped      bool // The last set that listed it has dropped it. Nothing else makes it garbage.
@@ -32,6 +33,7 @@ type extent struct {
 
 	sealedAt   time.Duration // Zero if that was before this term.
 	deleted    bool
+	demoted    bool // An owner has asked in this term that it move to hard disks.
 	stuck      bool // It is open, but a replica takes no more appends.
 	unsealable bool // It is open, and the last attempt to seal it heard too little.
 	broken     [stream.Replicas]bool
@@ -131,7 +133,7 @@ func (e *extent) detach(slot int) {
 // account adds a replica to the node's counts, or takes it out.
 func (n *node) account(e *extent, sign int64) {
 	if e.sealed {
-		n.sealedBytes += sign * e.length
+		n.hold(sign*e.length, e.hard != 0 && e.hard.has(e.slot(n)))
 	} else {
 		n.openReplicas += sign
 	}

@@ -17,6 +17,7 @@ type fragmentPlan struct {
 	target *node
 	donor  *node // In a move for balance, the node that is to give up its fragment.
 	adopts bool  // The target has the fragment already, which only needs reading.
+	hard   bool  // It is to be made on a hard disk.
 	class  admission.Class
 }
 
@@ -52,7 +53,7 @@ func (fr *fragmentRepairer) request(plan fragmentPlan) stream.CopyRequest {
 	} else {
 		whole.Coding = c.describe(c.isReachable)
 	}
-	return stream.CopyRequest{Manager: fr.term.Epoch(), Extent: made, Class: plan.class, Whole: &whole, Digest: new(c.fragments[plan.index].digest)}
+	return stream.CopyRequest{Manager: fr.term.Epoch(), Extent: made, Class: plan.class, Hard: plan.hard, Whole: &whole, Digest: new(c.fragments[plan.index].digest)}
 }
 
 func (fr *fragmentRepairer) start(plan fragmentPlan) {
@@ -64,7 +65,7 @@ func (fr *fragmentRepairer) start(plan fragmentPlan) {
 	target.checkCommandable()
 	fr.copying[plan.extent] = target
 	occupied.occupy(+1)
-	arrival, peer, errand := target.expect(request.Extent.Length), fr.peer(target), fr.beginErrand(target)
+	arrival, peer, errand := target.expect(request.Extent.Length, plan.hard), fr.peer(target), fr.beginErrand(target)
 	go func() {
 		if !fr.awaitMirror() {
 			return // The term is over.
@@ -118,7 +119,7 @@ func (fr *fragmentRepairer) finish(plan fragmentPlan, made stream.Extent, err er
 	case e.coding == c && plan.improves():
 		c.failures = 0
 		fr.bytesCopied += made.Length
-		fr.replace(e, plan.index, target)
+		fr.replace(e, plan.index, target, plan.hard)
 	default:
 		target.discard(made.ID, true)
 	}
@@ -126,11 +127,11 @@ func (fr *fragmentRepairer) finish(plan fragmentPlan, made stream.Extent, err er
 }
 
 // replace records a fragment with the proved digest on n, in place of another.
-func (fr *fragmentRepairer) replace(e *extent, index int, n *node) {
+func (fr *fragmentRepairer) replace(e *extent, index int, n *node, hard bool) {
 	c, id := e.coding, e.fragmentID(index)
-	if old := c.fragments[index].node; old != n {
-		fr.meta.moveFragment(e, index, n)
-		if old != nil {
+	if old := c.fragments[index].node; old != n || c.hard.has(index) != hard {
+		fr.meta.moveFragment(e, index, n, hard)
+		if old != nil && old != n {
 			old.discard(id, !c.broken.has(index))
 		}
 		fr.term.Submit(e.op())

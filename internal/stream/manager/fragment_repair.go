@@ -107,24 +107,19 @@ func (fr *fragmentRepairer) planRepair(e *extent, targets []*node) (plan fragmen
 	if h.missing >= c.code.ParityFragments()-1 {
 		plan.class = admission.Bulk
 	}
-	standsIn := h.urgency() == pressing && c.mayRecoverByItself()
-	tooFull := false
-	plan.target = pickTarget(targets, func(n *node) objection {
-		if index, useful := c.victim(h, n.Rack); !useful || n.barred[e.fragmentID(index)] {
-			return ruledOut
-		}
-		endsOverlap := e.hasReplicas() && n.hasRoom(e.fragmentBytes()) // That frees more than this takes.
-		o := objectionToCopy(n, e.fragmentBytes(), standsIn && !endsOverlap, fr.now)
-		if !h.urgency().mayFill(n, e.fragmentBytes()) {
-			o = ruledOut
-		}
-		tooFull = tooFull || o == ruledOut
-		return o
-	}, fr.random)
+	site := siting{
+		bytes: e.fragmentBytes(), urgency: h.urgency(), hard: fr.meta.belongsOnHardDisks(e, fr.now),
+		standsIn: h.urgency() == pressing && c.mayRecoverByItself(), frees: e.hasReplicas(),
+	}
+	plan.target = site.choose(fr.leadership, fr.meta.nodes, targets, func(n *node) bool {
+		index, useful := c.victim(h, n.Rack)
+		return useful && !n.barred[e.fragmentID(index)]
+	})
 	if plan.target == nil {
-		fr.lacksSpace = fr.lacksSpace || tooFull
+		fr.lacksSpace = fr.lacksSpace || site.tooFull
 		return plan, false
 	}
+	plan.hard = site.takesHardDisk(plan.target)
 	plan.index, _ = c.victim(h, plan.target.Rack)
 	return plan, true
 }
@@ -156,8 +151,8 @@ func (fr *fragmentRepairer) moveTo(target *node, meanFill float64) {
 		_, index, _ := id.Fragment()
 		e := fr.meta.extents[id.Whole()]
 		_, resting := fr.retryAt[e]
-		movable := e.listings > 0 && !resting && fr.copying[e] == nil && e.coding.secure(fr.now) && e.coding.inRack(target.Rack, index) < 0
-		if movable && !target.barred[id] && target.hasSpace(e.fragmentBytes()) && worthMoving(e.fragmentBytes(), donor, target, meanFill) {
+		movable := e.listings > 0 && !e.isOnHardDisks() && !resting && fr.copying[e] == nil && e.coding.secure(fr.now) && e.coding.inRack(target.Rack, index) < 0
+		if movable && !target.barred[id] && target.ssd().hasSpace(e.fragmentBytes()) && worthMoving(e.fragmentBytes(), donor, target, meanFill) {
 			if fr.random.IntN(donor.holdings()) < len(donor.fragments) {
 				fr.start(fragmentPlan{extent: e, coding: e.coding, index: index, target: target, donor: donor, class: admission.Compaction})
 			}

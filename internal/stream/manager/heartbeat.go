@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -28,6 +29,9 @@ func (m *Manager) heartbeat(report stream.NodeReport) (stream.NodeOrders, error)
 	n.fetchedBytes = report.FetchedBytes
 	m.tracker.noteDisks(n, report.Disks)
 	n.usedBytes, n.freeBytes, n.failed = report.UsedBytes, report.FreeBytes, report.Failed
+	if m.endpoint.Format().AtLeast(format.V9) {
+		n.noteHardDisks()
+	}
 	m.tracker.review(n)
 	for _, id := range report.Damaged {
 		m.assessor.markBroken(m.meta.extents[id], n)

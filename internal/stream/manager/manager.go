@@ -1,6 +1,6 @@
 // Package manager is the stream manager. It records which extents each set
 // lists and where their replicas are, chooses sealed lengths, and keeps every
-// extent on three nodes in three racks, or in fragments that have a rack each (convert.go). No read or append passes through it.
+// extent on three nodes in three racks, or in fragments that have a rack each (convert.go). It moves old blobs to hard disks (demote.go). No read or append passes through it.
 //
 // All state is in memory (metadata.go) under one lock (leadership.go), and each change is submitted to the
 // term under that lock. What can be learned again from the nodes (who is up,
@@ -57,6 +57,7 @@ type Manager struct {
 	repairer   *repairer          // Copies replicas.
 	fragments  *fragmentRepairer  // Mends and moves fragments.
 	converter  *converter         // Turns replicas into fragments, and back.
+	demoter    *demoter           // Has old blobs copied to hard disks.
 	sealer     *sealer            // Fences and seals extents.
 	collector  *collector         // Deletes the extents that no set lists.
 	reconciler *reconciler        // Brings each node into line with the record.
@@ -85,6 +86,7 @@ func newManager(config Config, meta *metadata) *Manager {
 		leadership: l, meta: meta, assessor: m.assessor, sealer: m.sealer, repairer: m.repairer, fragments: m.fragments,
 		running: map[*extent]bool{}, setbacks: map[*extent]setback{},
 	}
+	m.demoter = &demoter{leadership: l, meta: meta, repairer: m.repairer, fragments: m.fragments, converter: m.converter}
 	m.collector = newCollector(l, meta, m.forgetExtent)
 	m.publisher = &nodeListPublisher{leadership: l, meta: meta}
 	m.joins = &joinController{leadership: l, meta: meta, tracker: m.tracker, publisher: m.publisher, replaced: config.Replaced}
@@ -167,6 +169,7 @@ func (m *Manager) tick() {
 	m.repairer.tickRepair(len(m.fragments.copying) > 0)
 	m.fragments.queueRetries()
 	m.converter.endOverlaps()
+	m.demoter.reviewRoom()
 	m.startCopies()
 	m.meta.audit()
 }
@@ -185,6 +188,7 @@ func (m *Manager) startCopies() {
 	}
 	if !repairing {
 		m.converter.startConversions()
+		m.demoter.startMoves()
 	}
 }
 

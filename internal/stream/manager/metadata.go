@@ -25,6 +25,10 @@ type metadata struct {
 
 	codedMetadata
 
+	hasHardDisks  bool           // Some node used them at the last tick.
+	hardRoomBytes int64          // What could move to them then.
+	hardAfter     *time.Duration // It is stored. Nil for stream.DefaultHardAfter.
+
 	counts       stream.ExtentCounts
 	plainExtents int64
 	bytesToCopy  int64 // What repair must copy for every extent to have three sound replicas.
@@ -105,11 +109,14 @@ func (md *metadata) setSealed(e *extent, length int64, unconfirmed bool) {
 	md.account(e, +1)
 }
 
-// moveReplica records that the replica in a slot is now on another node.
-func (md *metadata) moveReplica(e *extent, slot int, to *node) {
-	e.checkMove(to)
+// moveReplica records that the replica in a slot is now on another node, or another class of disk.
+func (md *metadata) moveReplica(e *extent, slot int, to *node, hard bool) {
+	if to != e.nodes[slot] {
+		e.checkMove(to)
+	}
 	e.detach(slot)
 	e.nodes[slot] = to
+	e.hard.set(slot, hard)
 	e.attach(slot)
 }
 

@@ -37,6 +37,7 @@ type node struct {
 	unassessed       int               // So many of its first fragments have not been assessed since its condition changed.
 	openReplicas     int64
 	sealedBytes      int64
+	hardBytes        int64                     // Those of them that are on hard disks.
 	orphaned         []stream.ReplicaState     // Its orphaned replicas, as of its last inventory.
 	sealedCopies     []stream.ReplicaState     // Its sealed replicas, as of its last inventory, of extents that a recovery has left on record as open and elsewhere. A foreign node lists any that is open.
 	unprovedBytes    map[stream.ExtentID]int64 // The lengths of its fragments, as of its last inventory, of extents that have no such code on record.
@@ -47,7 +48,8 @@ type node struct {
 
 	// These come from its last heartbeat, and are zero before the term's first.
 	incarnation          uint64
-	usedBytes, freeBytes int64
+	usedBytes, freeBytes int64 // Of its SSDs.
+	hard                 room  // It has no disks unless the cluster may use them.
 	bytesArriving        int64 // The bytes of the copies to it that are in flight.
 	fetchedBytes         int64 // What it has fetched for copies, by its last report.
 	failed               bool
@@ -73,6 +75,7 @@ type node struct {
 	needy               bool // It is being brought up to its share of the data.
 	copiesIn, copiesOut int
 	errands             []*errand // Those that wait for it.
+	demotions
 	pendingCommands
 	joinState
 }
@@ -83,6 +86,17 @@ func newNode(number uint64, member rpc.Node) *node {
 	n.forgetCommands()
 	return n
 }
+
+// hold adds sealed bytes to the node's counts, or takes them out.
+func (n *node) hold(bytes int64, hard bool) {
+	n.sealedBytes += bytes
+	if hard {
+		n.hardBytes += bytes
+	}
+}
+
+// ssdBytes are those of its sealed bytes that are not on hard disks.
+func (n *node) ssdBytes() int64 { return n.sealedBytes - n.hardBytes }
 
 // holdings counts the replicas and fragments that are recorded on the node.
 func (n *node) holdings() int { return len(n.replicas) + len(n.fragments) }

@@ -17,7 +17,7 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 			BalanceBytesLeft: m.repairer.balanceBytesLeft, Unfenced: nodeIDs(m.reconciler.unfenced()), JoiningAwaits: nodeIDs(m.joins.joiningAwaits()),
 		}
 		status.FreeCapacityBytes, status.FreeCapacityKnown = m.meta.nodes.freeCapacity(stream.Replicas)
-		status.Erasure = m.converter.status()
+		status.Erasure, status.HardDisks = m.converter.status(), m.demoter.status()
 		for _, n := range m.meta.nodes {
 			for _, replica := range n.orphaned {
 				status.Orphaned, status.OrphanedBytes = status.Orphaned+1, status.OrphanedBytes+replica.Length

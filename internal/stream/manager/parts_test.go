@@ -49,7 +49,7 @@ func TestMetadataCountsFollowAnExtentThroughItsLife(t *testing.T) {
 		t.Errorf("an open extent gives %+v, and %d open replicas on its node", meta.counts, from.openReplicas)
 	}
 	meta.setSealed(e, 100, false)
-	meta.moveReplica(e, 0, to)
+	meta.moveReplica(e, 0, to, false)
 	if want := (stream.ExtentCounts{Total: 1, Bytes: 100}); meta.counts != want || from.sealedBytes != 0 || to.sealedBytes != 100 {
 		t.Errorf("a moved replica gives %+v, with %d bytes on the old node and %d on the new", meta.counts, from.sealedBytes, to.sealedBytes)
 	}

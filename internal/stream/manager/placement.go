@@ -18,6 +18,7 @@ type objection uint16
 const (
 	nearlyFull objection = 1 << iota
 	inReserve
+	lacksHardDisk
 	inRackKeptApart
 	keptApart
 	ejected

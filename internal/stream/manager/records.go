@@ -29,17 +29,18 @@ const (
 	// codedRecordFormat is that of an extent with fragments. Its record begins with those, and may name no replicas.
 	codedRecordFormat = 4
 
-	keysRecord    = "0-keys"
-	nodeRecord    = "1-node"
-	setRecord     = "2-set"
-	rootsRecord   = "3-roots"
-	extentRecord  = "4-extent"
-	linksRecord   = "5-links"
-	deletedRecord = "6-deleted"
-	idsRecord     = "7-ids"
-	pinRecord     = "8-pin"
-	erasureRecord = "9-erasure"
-	tenureRecord  = "a-tenure"
+	keysRecord      = "0-keys"
+	nodeRecord      = "1-node"
+	setRecord       = "2-set"
+	rootsRecord     = "3-roots"
+	extentRecord    = "4-extent"
+	linksRecord     = "5-links"
+	deletedRecord   = "6-deleted"
+	idsRecord       = "7-ids"
+	pinRecord       = "8-pin"
+	erasureRecord   = "9-erasure"
+	tenureRecord    = "a-tenure"
+	hardAfterRecord = "b-hard-after"
 )
 
 func recordKey[Number ~uint64](recordType string, number Number) string {
@@ -119,14 +120,21 @@ func (e *extent) op() coordinator.Op {
 	if e.unconfirmed {
 		b = wire.AppendUint(b, uint64(e.acknowledged))
 	}
-	if e.logEnd > 0 || e.forced || e.key != nil {
+	hard := uint64(e.hard)
+	if e.coding != nil {
+		hard |= uint64(e.coding.hard) << stream.Replicas
+	}
+	if e.logEnd > 0 || e.forced || e.key != nil || hard != 0 {
 		b = wire.AppendUint(b, uint64(e.logEnd))
 	}
-	if e.forced || e.key != nil {
+	if e.forced || e.key != nil || hard != 0 {
 		b = wire.AppendBool(b, e.forced)
 	}
-	if e.key != nil {
+	if e.key != nil || hard != 0 {
 		b = wire.AppendUint(b, uint64(e.key.Number()))
+	}
+	if hard != 0 {
+		b = wire.AppendUint(b, hard)
 	}
 	return coordinator.Op{Key: recordKey(extentRecord, e.id), Value: b}
 }
@@ -151,6 +159,14 @@ func (e *extent) read(r *wire.Reader, nodes []uint64, keys *keyring.Ring) (err e
 	e.forced = r.Len() > 0 && r.Bool()
 	if r.Len() > 0 {
 		e.key, err = keys.Numbered(stream.KeyNumber(r.Uint()))
+	}
+	var hard uint64
+	if r.Len() > 0 {
+		hard = r.Uint()
+	}
+	e.hard = indexSet(hard % (1 << stream.Replicas))
+	if e.coding != nil {
+		e.coding.hard = indexSet(hard >> stream.Replicas)
 	}
 	return err
 }

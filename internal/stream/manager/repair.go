@@ -161,21 +161,68 @@ func (rp *repairer) planRepair(e *extent, targets []*node) (plan copyPlan, ok bo
 	if len(plan.sources) > 0 && plan.sources[0].copiesOut >= maxCopiesPerNode {
 		return plan, false
 	}
-	standsIn := h.urgency() == pressing && e.mayRecoverByItself()
-	tooFull := false
-	plan.target = pickTarget(targets, func(n *node) objection {
-		if _, useful := h.victim(racks, n.Rack); !useful || n.barred[e.id] || n.mayHaveMore(e) {
-			return ruledOut
-		}
-		o := objectionToCopy(n, e.length, standsIn, rp.now)
-		if !h.urgency().mayFill(n, e.length) {
-			o = ruledOut
-		}
-		tooFull = tooFull || o == ruledOut
-		return o
-	}, rp.random)
-	rp.lacksSpace = rp.lacksSpace || tooFull && plan.target == nil
+	site := siting{bytes: e.length, urgency: h.urgency(), hard: rp.meta.belongsOnHardDisks(e, rp.now), standsIn: h.urgency() == pressing && e.mayRecoverByItself()}
+	plan.target = site.choose(rp.leadership, rp.meta.nodes, targets, func(n *node) bool {
+		_, useful := h.victim(racks, n.Rack)
+		return useful && !n.barred[e.id] && !n.mayHaveMore(e)
+	})
+	rp.lacksSpace = rp.lacksSpace || site.tooFull && plan.target == nil
+	plan.hard = plan.target != nil && site.takesHardDisk(plan.target)
 	return plan, plan.target != nil
+}
+
+// siting chooses where a repair is made.
+type siting struct {
+	bytes    int64
+	urgency  urgency
+	hard     bool // It belongs on a hard disk.
+	standsIn bool // It is for a node that may come back, and so must leave headroom.
+	frees    bool // It ends an overlap, which frees more than it takes.
+
+	tooFull bool // Some node was ruled out for that.
+}
+
+func (s *siting) takesHardDisk(n *node) bool {
+	return s.hard && n.hard.hasSpace(s.bytes) && s.urgency.mayFill(n.hard, s.bytes) && (!s.standsIn || n.hard.hasHeadroom(s.bytes))
+}
+
+// choose picks among the targets, which are the nodes that are free. What belongs on hard disks is far more than the SSDs
+// could hold. So unless it is a last copy, it waits for any node that has room on those, and leaves the SSDs their headroom.
+func (s *siting) choose(l *leadership, all nodeSet, targets []*node, useful func(*node) bool) *node {
+	sparesSSDs := s.hard && s.urgency < critical
+	target := pickTarget(targets, func(n *node) objection {
+		switch {
+		case !useful(n):
+			return ruledOut
+		case s.takesHardDisk(n):
+			return objectionToHardCopy(n, s.bytes, l.now)
+		}
+		o := objectionToCopy(n, s.bytes, sparesSSDs || s.standsIn && !(s.frees && n.ssd().hasRoom(s.bytes)), l.now)
+		if o == ruledOut || !s.urgency.mayFill(n.ssd(), s.bytes) {
+			s.tooFull = true
+			return ruledOut
+		} else if s.hard {
+			o |= lacksHardDisk
+		}
+		return o
+	}, l.random)
+	waitsFor := func(n *node) bool {
+		return n.eligible() && objectionTo(n, l.now) < slow && s.takesHardDisk(n) && useful(n)
+	}
+	if target != nil && sparesSSDs && !s.takesHardDisk(target) && slices.ContainsFunc(all, waitsFor) {
+		s.tooFull = false
+		return nil
+	}
+	return target
+}
+
+// objectionToHardCopy is for a node whose hard disks have the space.
+func objectionToHardCopy(n *node, bytes int64, now time.Duration) objection {
+	o := objectionTo(n, now) &^ inReserve
+	if !n.hard.hasHeadroom(bytes) {
+		o |= nearlyFull
+	}
+	return o
 }
 
 // pickTarget is pick, but tries a few times for a node that is making no copy, since those of one disk share its pace.
@@ -193,39 +240,35 @@ func pickTarget(targets []*node, object func(*node) objection, random *rand.Rand
 // objectionToCopy rules out a node that takes copies only if it lacks the space.
 func objectionToCopy(n *node, bytes int64, needsHeadroom bool, now time.Duration) objection {
 	switch {
-	case !n.hasSpace(bytes) || needsHeadroom && !n.hasHeadroom(bytes):
+	case !n.ssd().hasSpace(bytes) || needsHeadroom && !n.ssd().hasHeadroom(bytes):
 		return ruledOut
-	case !n.hasHeadroom(bytes): // Even a last copy fills a node only if no other will do.
+	case !n.ssd().hasHeadroom(bytes): // Even a last copy fills a node only if no other will do.
 		return objectionTo(n, now) | nearlyFull
 	}
 	return objectionTo(n, now)
 }
 
 // mayFill keeps a copy that only empties a node out of its target's reserve, where it would stop writes and make nothing safer.
-func (u urgency) mayFill(n *node, bytes int64) bool {
-	return u > orderly || bytes == 0 || n.hasRoom(bytes)
+func (u urgency) mayFill(r room, bytes int64) bool {
+	return u > orderly || bytes == 0 || r.hasRoom(bytes)
 }
 
-// hasSpace lets repair take half of a reserve. Deletions need the rest to free more space.
-func (n *node) hasSpace(bytes int64) bool { return n.freeAfterCopying(bytes) > n.reserveBytes()/2 }
-
-// freeAfterCopying counts the copies that are on their way too.
-func (n *node) freeAfterCopying(bytes int64) int64 { return n.freeBytes - n.bytesArriving - bytes }
-
-// adopt records a whole replica on n, if it is better than one on record.
-func (rp *repairer) adopt(e *extent, n *node) bool {
+// adopt records a whole replica on n, if it is better than one on record. One that is found counts as on an SSD, which costs at most a copy.
+func (rp *repairer) adopt(e *extent, n *node, hard bool) bool {
 	slot, ok := e.health().victim(e.racks(), n.Rack)
 	if ok {
-		rp.replace(e, slot, n)
+		rp.replace(e, slot, n, hard)
 	}
 	return ok
 }
 
 // replace records a whole replica on n in place of another.
-func (rp *repairer) replace(e *extent, slot int, n *node) {
-	if old := e.nodes[slot]; old != n {
-		rp.meta.moveReplica(e, slot, n)
-		old.discard(e.id, !e.broken[slot] && old.reconciled && !old.unsealed[e.id])
+func (rp *repairer) replace(e *extent, slot int, n *node, hard bool) {
+	if old := e.nodes[slot]; old != n || e.hard.has(slot) != hard {
+		rp.meta.moveReplica(e, slot, n, hard)
+		if old != n {
+			old.discard(e.id, !e.broken[slot] && old.reconciled && !old.unsealed[e.id])
+		}
 		rp.term.Submit(e.op())
 	}
 	e.broken[slot] = false

@@ -46,24 +46,30 @@ func (md *metadata) checkSpaceRemains(without []*node) error {
 	for _, n := range md.nodes {
 		goes[n] = !n.staying() || slices.Contains(without, n)
 	}
-	plan := newRoomPlan(md.nodes.roomByRack(func(n *node) bool { return !goes[n] && (n.eligible() || n.isReadyToJoin()) }))
+	stays := func(n *node) bool { return !goes[n] && (n.eligible() || n.isReadyToJoin()) }
+	plan, hardPlan := newRoomPlan(md.nodes.roomByRack(stays)), newRoomPlan(md.nodes.hardRoomByRack(stays, room.reserveBytes))
+	place := func(e *extent, bytes int64, taken func(rack string) bool) {
+		if !e.isOnHardDisks() || !hardPlan.place(bytes, taken) {
+			plan.place(bytes, taken)
+		}
+	}
 	for _, n := range md.nodes {
 		if !goes[n] {
 			continue
 		}
-		openBytes := max(0, n.usedBytes-n.sealedBytes) / max(1, n.openReplicas) // Only the node knows the length of an open extent.
+		openBytes := max(0, n.usedBytes-n.ssdBytes()) / max(1, n.openReplicas) // Only the node knows the length of an open extent.
 		for _, e := range n.replicas {
 			bytes := e.length
 			if !e.sealed && e.kind != stream.Log {
 				bytes = openBytes
 			}
-			plan.place(bytes, func(rack string) bool {
+			place(e, bytes, func(rack string) bool {
 				return slices.ContainsFunc(e.nodes[:], func(holder *node) bool { return holder.Rack == rack && !goes[holder] })
 			})
 		}
 		for _, id := range n.fragments {
 			e := md.extents[id.Whole()]
-			plan.place(e.fragmentBytes(), func(rack string) bool {
+			place(e, e.fragmentBytes(), func(rack string) bool {
 				index := e.coding.inRack(rack, -1)
 				return index >= 0 && !goes[e.coding.fragments[index].node]
 			})
@@ -96,17 +102,18 @@ func newRoomPlan(room map[string]int64) *roomPlan {
 	return p
 }
 
-func (p *roomPlan) place(bytes int64, taken func(rack string) bool) {
+func (p *roomPlan) place(bytes int64, taken func(rack string) bool) (fits bool) {
 	i := slices.IndexFunc(p.racks, func(r rackRoom) bool { return !taken(r.name) })
 	if i < 0 {
-		return
+		return false
 	}
 	p.needed += bytes
 	if bytes > p.racks[i].bytes {
 		p.lacking += bytes
-		return
+		return false
 	}
 	for p.racks[i].bytes -= bytes; i+1 < len(p.racks) && p.racks[i].bytes < p.racks[i+1].bytes; i++ {
 		p.racks[i], p.racks[i+1] = p.racks[i+1], p.racks[i]
 	}
+	return true
 }

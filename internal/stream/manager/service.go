@@ -86,6 +86,9 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, leaderState, stream.Undrain, by(trackerOf, (*nodeTracker).undrain))
 	coordinator.Serve(endpoint, leaderState, stream.Remove, by(trackerOf, (*nodeTracker).remove))
 	coordinator.Serve(endpoint, leaderState, stream.SetErasure, by(converterOf, (*converter).setPolicy))
+	demoterOf := func(m *Manager) *demoter { return m.demoter }
+	coordinator.Serve(endpoint, leaderState, stream.SetHardAfter, by(demoterOf, (*demoter).setAge))
+	coordinator.Serve(endpoint, leaderState, stream.Demote, by(demoterOf, (*demoter).demote))
 	coordinator.Serve(endpoint, leaderState, stream.OpenLogs, (*Manager).openLogs)
 	coordinator.Serve(endpoint, leaderState, stream.ForceSeals, by(salvagerOf, (*salvager).forceSeals))
 	coordinator.Serve(endpoint, leaderState, stream.WriteOff, by(reconcilerOf, (*reconciler).writeOff))

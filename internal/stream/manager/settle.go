@@ -170,7 +170,7 @@ func (rc *reconciler) chooseDeletions(n *node) (ids []stream.ExtentID) {
 				rc.assessor.assess(e)
 			}
 		// What a recovery has forgotten may be left only on a node that is leaving. It then leaves once repair has copied it.
-		case whole && (n.staying() || id < rc.forgottenBelow() && !e.readable()) && rc.repairer.adopt(e, n):
+		case whole && (n.staying() || id < rc.forgottenBelow() && !e.readable()) && rc.repairer.adopt(e, n, false):
 			delete(n.unwanted, id)
 			n.settleSeal(id)
 		}

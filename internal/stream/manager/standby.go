@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
@@ -141,6 +142,8 @@ func (s *Standby) put(recordType string, number uint64, value []byte) (err error
 		s.meta.pins[stream.PinID(number)] = &pin{stream.PinID(number), stream.ExtentID(r.Uint()), stream.PinDuration}
 	case erasureRecord:
 		s.meta.policy, err = readPolicy(&r)
+	case hardAfterRecord:
+		s.meta.hardAfter = new(time.Duration(r.Uint()))
 	case idsRecord:
 		s.meta.ids.reserved = stream.ExtentID(r.Uint())
 	default:

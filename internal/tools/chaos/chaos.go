@@ -95,9 +95,10 @@ type Run struct {
 	rotations  atomic.Int64
 	stop       context.CancelFunc
 	background sync.WaitGroup
-	starts     atomic.Pointer[[][]byte] // Of the ranges, when they were last seen.
-	policy     *stream.ErasurePolicy    // The cluster's own, if the run has it code eagerly.
-	troubles   []string                 // Why the cluster did not mend.
+	starts     atomic.Pointer[[][]byte]      // Of the ranges, when they were last seen.
+	policy     *stream.ErasurePolicy         // The cluster's own, if the run has it code eagerly.
+	undo       []func(context.Context) error // These put back other settings that the run has changed.
+	troubles   []string                      // Why the cluster did not mend.
 }
 
 // Begin creates what the load needs, and starts it. The caller must call Finish.
@@ -179,7 +180,11 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 			if err != nil {
 				return err
 			}
-			r.nemeses = append(r.nemeses, n)
+			undo, err := n.DemoteEagerly(ctx)
+			if err != nil {
+				return err
+			}
+			r.nemeses, r.undo = append(r.nemeses, n), append(r.undo, undo)
 		}
 		r.Nemesis = r.nemeses[0]
 		if err := r.prepareFaults(ctx); err != nil {
@@ -327,6 +332,9 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	}
 	if r.Nemesis != nil {
 		troubles := r.troubles
+		for _, undo := range r.undo {
+			troubles = append(troubles, describe(undo(ctx))...)
+		}
 		for _, n := range r.nemeses {
 			troubles = append(n.Crashes(), troubles...)
 		}

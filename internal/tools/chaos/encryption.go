@@ -51,7 +51,7 @@ func (r *Run) judgeEncryption() check.Verdict {
 	}
 	for _, client := range r.clusters() {
 		for _, n := range client.Cluster.Nodes {
-			for _, dir := range append([]string{n.DataDir}, n.Disks...) {
+			for _, dir := range n.Dirs() {
 				_ = filepath.WalkDir(dir, search) // That never fails.
 			}
 		}

@@ -26,6 +26,8 @@ export function showFigures(overview, traffic) {
     ["Room for data", bytes(overview.space.room_bytes), `${bytes(overview.space.used_bytes)} of disk in use`],
     ["Last good backup", backup ? duration(Math.max(0, overview.time - Date.parse(backup.began)) / 1000) : "None", backup ? "ago" : "on record"],
   ];
+  const hard = overview.space.hard_disks;
+  if (hard) figures.push(["Room on hard disks", bytes(hard.room_bytes), `${bytes(hard.used_bytes)} of them in use`]);
   const { code, coded_bytes: coded } = overview.erasure ?? {};
   if (code || coded) figures.push(["Erasure coded", bytes(coded), code]);
   const [behind] = [...overview.sites ?? []].sort((a, b) => b.lag_seconds - a.lag_seconds);

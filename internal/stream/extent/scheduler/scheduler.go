@@ -51,6 +51,9 @@ type Scheduler struct {
 	total, elastic int64 // Sums of inFlight.
 	resuming       bool  // A call to grant is due by the time that any pause ends.
 	waited         [admission.Classes]time.Duration
+
+	seeks    bool      // See ForHardDisk.
+	clientAt time.Time // When a step that is not elastic last ended, if it seeks.
 }
 
 // New returns the scheduler for a disk of which nothing is known yet.
@@ -90,6 +93,9 @@ func (s *Scheduler) acquire(ctx context.Context, class admission.Class, bytes in
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	size = min(bytes, stepBytes(max(s.budget.bytes, guarantees[class])))
+	if s.seeks {
+		size = min(bytes, maxStepBytes)
+	}
 	work = admission.Work{Class: class, Cost: max(size, minCostBytes)}
 	if class >= admission.Flush { // A small step of these is mostly a sync or a discard, which harms as much as a full one.
 		work.Cost = max(size, minStepBytes)
@@ -134,6 +140,9 @@ func (s *Scheduler) release(work admission.Work, took time.Duration) {
 		s.budget.repairing = true
 		rest = min(rest, longestRepairRest(work.Cost, took))
 	}
+	if s.seeks {
+		rest = s.restAfterSeeking(work.Class, took)
+	}
 	if !elastic(work.Class) || rest <= 0 {
 		s.count(work, -1)
 		s.grant()
@@ -160,6 +169,9 @@ func (s *Scheduler) guarantees(work *admission.Work) bool {
 func (s *Scheduler) admits(work *admission.Work) bool {
 	if s.guarantees(work) {
 		return true
+	}
+	if s.seeks {
+		return elastic(work.Class) && s.elastic == 0
 	}
 	return !s.budget.paused(time.Now()) && (s.total+work.Cost <= s.budget.bytes || elastic(work.Class) && s.elastic == 0)
 }

@@ -122,7 +122,7 @@ func (n *Nemesis) codeAll(ctx context.Context) error {
 // destroyFragments empties the files, since a node that has one open would not miss its name.
 func (n *Nemesis) destroyFragments(racks []string) (destroyed int, err error) {
 	for _, described := range n.cluster.With(admin.Extent) {
-		for _, dir := range append([]string{described.DataDir}, described.Disks...) {
+		for _, dir := range described.Dirs() {
 			files, listErr := filesIn(dir)
 			err = errors.Join(err, listErr)
 			for _, f := range files {

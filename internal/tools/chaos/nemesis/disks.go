@@ -94,7 +94,9 @@ func (i *injection) eachDisk(ids []string, act func(dir string, random *rand.Ran
 // someDisks picks, for each node, all that it stores or else one of its several disks.
 func (i *injection) someDisks(ids []string) (dirs []string) {
 	for _, id := range ids {
-		if n := i.node(id); len(n.Disks) > 1 && i.random.IntN(3) > 0 {
+		if n := i.node(id); len(n.HardDisks) > 0 && i.random.IntN(2) == 0 {
+			dirs = append(dirs, pick(i.random, n.HardDisks))
+		} else if len(n.Disks) > 1 && i.random.IntN(3) > 0 {
 			dirs = append(dirs, pick(i.random, n.Disks))
 		} else {
 			dirs = append(dirs, n.DataDir)
