@@ -55,7 +55,7 @@ func rootCommand() *cobra.Command {
 	root.SetVersionTemplate("strake {{.Version}}\n")
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
-		upCommand(), demoCommand(), initCommand(), kubernetesCommand(), nodeCommand(), statusCommand(), traceCommand(), locateCommand(), verifyCommand(),
+		upCommand(), demoCommand(), initCommand(), kubernetesCommand(), nodeCommand(), statusCommand(), usageCommand(), traceCommand(), locateCommand(), verifyCommand(),
 		rangeCommand(), balancerCommand(), erasureCommand(), hardDisksCommand(), encryptionCommand(), clockCommand(), accountCommand(), applyCommand(), siteCommand(), issuerCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
 		backupCommand(), importCommand(), upgradeCommand(), benchCommand(), chaosCommand(), versionCommand(),
 	)

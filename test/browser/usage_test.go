@@ -35,6 +35,10 @@ func TestWhoUsesTheClusterAndWhy(t *testing.T) {
 		p.await(`/hoarder\s*full\s+3 MiB of 1 MiB/.test($("#accounts").innerText) && $("#accounts td mark")`)
 		p.await(`/hoarder\/attic\s+container\s+3 MiB/.test($("#resources").innerText)`)
 	})
+	p.step("the largest, and the bytes that move", func(p page) {
+		p.await(`/hoarder\/attic\s+container\s+3 MiB/.test($("#largest").innerText)`)
+		p.await(`/hoarder.*[KM]iB\s*$/m.test($("#accounts").innerText) && !$("#accounts").innerText.includes("calendar")`)
+	})
 	p.step("a queue's backlog", func(p page) { p.await(`/jobs\s+queue.*\s7\s+\d+ s/.test($("#resources").innerText)`) })
 	p.step("latency", func(p page) {
 		p.await(`/GetBlobProperties.* ms/.test($("#operations").innerText) && /an1.* ms/.test($("#frontends").innerText)`)

@@ -89,6 +89,9 @@ func TestSeriesAreBoundedAndAStuckQueueStaysListed(t *testing.T) {
 		}
 		time.Sleep(90*time.Second - time.Since(put))
 		awaitMetric(c, leader, `cluster_queue_oldest_message_seconds{account="harness",name="stuck"}`, 90, 100)
+		if scraped := string(get(c, leader, "/metrics")); strings.Contains(scraped, `name="stuck",outcome=`) || strings.Contains(scraped, `account="$`) {
+			t.Error("a queue that is not among the busiest has a rate, or a record of the cluster's is listed as an account")
+		}
 	})
 }
 

@@ -76,8 +76,8 @@ func Handler(source Source) http.Handler {
 	})
 	mux.HandleFunc("GET /api/usage", func(w http.ResponseWriter, r *http.Request) {
 		recent, err := source.Usage(r.Context())
-		if err != nil {
-			recent = encode(map[string]string{"error": err.Error()})
+		if err != nil { // The verdict says why.
+			recent = encode(map[string]string{"error": "no leader has answered"})
 		}
 		answer(w, recent, err)
 	})

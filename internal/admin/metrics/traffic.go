@@ -60,7 +60,9 @@ func (s sink) usage(u *usage.Usage) {
 	for _, l := range u.Resources {
 		resource := labels{"account": l.Account, "service": l.Service, "name": l.Resource}
 		for outcome, rate := range outcomes(l.Requests, l.Refused, l.Denied, l.Busy, l.Failed) {
-			s.gauge("cluster_resource_requests_per_second", "The last minute's rate, for the busiest containers, tables and queues.", rate, resource, labels{"outcome": outcome})
+			if !l.Unrated {
+				s.gauge("cluster_resource_requests_per_second", "The last minute's rate, for the busiest containers, tables and queues.", rate, resource, labels{"outcome": outcome})
+			}
 		}
 		if l.Requests > 0 {
 			s.gauge("cluster_resource_p99_seconds", "The last minute's 99th percentile of latency, for the busiest of each.", l.P99Millis/1000, resource)

@@ -69,6 +69,7 @@ func (c *Collector) Usage(ctx context.Context, status *admin.Status) (*Usage, er
 	for i := range u.Resources {
 		u.Resources[i].StoredBytes = space.ofResource(&u.Resources[i])
 	}
+	u.Largest = space.largest
 	u.setAccounts(reports, space, accounts.Limits)
 	if ctx.Err() != nil { // The nodes' silence would then be the caller's doing.
 		return nil, ctx.Err()
@@ -102,7 +103,7 @@ func downFrontends(status *admin.Status) (ids []string) {
 func (c *Collector) withBacklogs(ctx context.Context, queues queue.Client, lines []Line) []Line {
 	for _, name := range c.backlogged {
 		if !slices.ContainsFunc(lines, func(l Line) bool { return l.Name == name }) {
-			lines = append(lines, Line{Name: name})
+			lines = append(lines, Line{Name: name, Unrated: true})
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)

@@ -34,6 +34,7 @@ type space struct {
 	accounts  partition.Weights // Nil if they could not be weighed.
 	unweighed account.Unweighed
 	resources partition.Weights // It has only those whose weight is complete.
+	largest   *Largest
 }
 
 func resourceKey(name traffic.Name) string {
@@ -67,7 +68,7 @@ func (s space) accountLines(limits map[string]account.Limit) table {
 	for name, limit := range limits {
 		l := lines.line(traffic.Name{Account: name})
 		l.QuotaBytes, l.Full = limit.Quota, limit.Full
-		if limit.Deleted {
+		if limit.Deleted || account.CheckName(name) != nil { // The cluster keeps records of its own among the accounts.
 			delete(lines, l.Name)
 		}
 	}
@@ -113,8 +114,9 @@ func (k *spaceKeeper) weigh(ranges []partition.RangeStatus, resources []string) 
 	// Without an answer the weights are nil, which says that they are not known.
 	weighed.accounts, weighed.unweighed, _ = account.Scales{Endpoint: k.client.Endpoint, Leader: k.client.Leader}.Weigh(k.term)
 	weighed.resources = k.weighResources(ranges, resources)
+	weighed.largest = FindLargest(k.term, k.client.Endpoint, ranges, "", MaxLargest)
 	rest := min(max(minRest, restFactor*time.Since(began)), maxRest)
-	if weighed.accounts == nil || len(weighed.unweighed) > 0 || len(weighed.resources) < len(resources) {
+	if weighed.accounts == nil || len(weighed.unweighed) > 0 || len(weighed.resources) < len(resources) || weighed.largest.UnweighedRanges > 0 {
 		rest = min(rest, 3*minRest) // The time went on waiting for an owner that is gone.
 	}
 	k.mu.Lock()

@@ -22,6 +22,7 @@ import (
 const (
 	MaxAccounts  = 100
 	MaxResources = 10
+	MaxLargest   = 20
 )
 
 // Usage is the traffic of about the last minute. Each list has the busiest, or the slowest, first.
@@ -30,6 +31,8 @@ type Usage struct {
 	Resources  []Line `json:"resources"`
 	Operations []Line `json:"operations"`
 	Nodes      []Line `json:"nodes"` // By the front-end that took the request.
+
+	Largest *Largest `json:"largest,omitempty"` // Nil until the first weighing has ended.
 
 	UnlistedAccounts int      `json:"unlisted_accounts"`
 	Silent           []string `json:"silent"` // The front-ends whose traffic is missing.
@@ -61,6 +64,7 @@ type Line struct {
 	Full       bool  `json:"full,omitempty"`
 
 	Backlog *Backlog `json:"backlog,omitempty"` // For a queue.
+	Unrated bool     `json:"unrated,omitempty"` // It is listed for its backlog alone, and its rates are not known.
 
 	sum traffic.Stats
 }

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -50,6 +51,15 @@ func (c *Collector) ResourceWeight(resource string) int64 {
 		return last.resources[resource]
 	}
 	return 0
+}
+
+// ResourceWeights returns a new map of every ResourceWeight.
+func (c *Collector) ResourceWeights() partition.Weights {
+	weights := partition.Weights{}
+	if last := c.totals.Load(); last != nil {
+		maps.Copy(weights, last.resources)
+	}
+	return weights
 }
 
 // Count renews Weights and LiveBytes. It changes nothing else, so it may run beside a collection.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"strake/internal/partition"
@@ -84,6 +85,21 @@ func (s *Server) weighResources(ctx context.Context, request partition.WeighRequ
 			}
 		})
 	})(ctx, request.Assignment)
+}
+
+func weighLargest(prefix string) func(*Range, context.Context) (partition.Weights, error) {
+	return func(r *Range, ctx context.Context) (partition.Weights, error) {
+		if err := r.countBlobs(ctx, false); err != nil {
+			return nil, err
+		}
+		all, largest := r.collector.ResourceWeights(), partition.Weights{}
+		err := r.weighRows(ctx, func(key []byte, bytes int64) { all[string(keys.Resource(key))] += bytes })
+		maps.DeleteFunc(all, func(resource string, _ int64) bool { return !strings.HasPrefix(resource, prefix) })
+		for _, resource := range all.Largest(partition.MaxLargest) {
+			largest[resource] = all[resource]
+		}
+		return largest, err
+	}
 }
 
 // countBlobs sees to it that the collector has a count, and a recent one if that is cheap or afresh is set.

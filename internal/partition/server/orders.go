@@ -26,6 +26,9 @@ func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Describe.Serve(endpoint, onRange(s, (*Range).describe))
 	partition.AskHotKeys.Serve(endpoint, onRange(s, (*Range).hotKeys))
 	partition.WeighResources.Serve(endpoint, s.weighResources)
+	partition.WeighLargest.Serve(endpoint, func(ctx context.Context, request partition.LargestRequest) (partition.Weights, error) {
+		return onRange(s, weighLargest(request.Prefix))(ctx, request.Assignment)
+	})
 	partition.WeighForQuota.Serve(endpoint, s.weighForQuota)
 	partition.Weigh.Serve(endpoint, onRange(s, (*Range).weigh))
 	partition.TakeSnapshot.Serve(endpoint, onRange(s, (*Range).snapshot))

@@ -35,6 +35,11 @@ const traffic = [
   ["p99", (l) => l.p99 && millis(l.p99)],
 ];
 
+const ifRated = traffic.map(([heading, cell]) => [heading, (l) => !l.unrated && cell(l)]);
+const moves = ["Bytes/s", (l) => bytes(l.bytes_per_second ?? 0)];
+const resource = [["Name", (l) => [small(`${l.account}/`), l.resource], "text long"], ["Kind", (l) => kinds[l.service], "text"]];
+const resourceKey = (l) => `${l.account}/${l.service}/${l.resource}`;
+
 // Rows are weighed by whole blocks, so a smaller size means little.
 const leastWeighed = 64 * 1024;
 const weight = (n) => (n < leastWeighed ? `< ${bytes(leastWeighed)}` : bytes(n));
@@ -45,12 +50,14 @@ let latest = {};
 export function showUsage(usage) {
   latest = usage;
   const idle = "There have been no requests in the last minute.";
-  showTable("accounts", [["Account", (l) => [l.account, l.full && element("mark", {}, "full")], "text"], holds, ...traffic], usage.accounts, (l) => l.account, idle);
+  showTable("accounts", [["Account", (l) => [l.account, l.full && element("mark", {}, "full")], "text"], holds, ...traffic, moves], usage.accounts, (l) => l.account, idle);
   showTable("resources", [
-    ["Name", (l) => [small(`${l.account}/`), l.resource], "text long"], ["Kind", (l) => kinds[l.service], "text"], holds, ...traffic,
+    ...resource, holds, ...ifRated,
     ["Messages", (l) => l.backlog && whole(l.backlog.messages)],
     ["Oldest", (l) => l.backlog?.messages && duration(l.backlog.oldest_seconds)],
-  ], usage.resources, (l) => `${l.account}/${l.service}/${l.resource}`, idle);
+  ], usage.resources, resourceKey, idle);
+  showTable("largest", [...resource, holds], usage.largest?.resources, resourceKey, usage.largest ? "Nothing is stored." : "They have not been weighed yet.");
+  byId("unweighed").textContent = usage.largest?.unweighed_ranges ? `· ${whole(usage.largest.unweighed_ranges)} of the ranges could not be weighed` : "";
   showTable("operations", [["Operation", (l) => l.operation, "text"], ...traffic], usage.operations, (l) => l.operation, idle);
   showTable("frontends", [["Node", (l) => l.node, "text"], ...traffic], usage.nodes, (l) => l.node, "No front-end has answered.");
   byId("unlisted").textContent = usage.unlisted_accounts ? `· ${whole(usage.unlisted_accounts)} quieter ones are not listed` : "";
@@ -75,6 +82,17 @@ function showSlowest() {
   patchUnlessInUse(byId("slowest"), orElse(requests.map(describeRequest), "There have been no requests in that time."));
 }
 
+// readable decodes the letters that are not ASCII, unless the path was cut short in one. Marks that could reorder the line stay encoded.
+function readable(path) {
+  return path.replace(/(%[89a-f][0-9a-f])+/gi, (encoded) => {
+    try {
+      return decodeURIComponent(encoded).replace(/\p{C}/gu, encodeURIComponent);
+    } catch {
+      return encoded;
+    }
+  });
+}
+
 function describeRequest(r) {
   const spent = Object.keys(stages).map((stage) => [stage, r.stages_ms[stage]]).filter(([, ms]) => ms > r.ms / 200);
   const [longest, longestMs] = spent.toSorted((a, b) => b[1] - a[1])[0] ?? [];
@@ -86,14 +104,14 @@ function describeRequest(r) {
   const facts = [
     ...spent.map(([stage, ms]) => [stage, `${millis(ms)} ${stages[stage]}`]),
     ...(r.resource ? [[kinds[r.service] ?? "resource", r.resource]] : []),
-    ["request", `${r.method} ${r.path}`], ["answer", `${r.status} ${r.code ?? ""}`], ["request ID", r.request_id], ["time", clock(Date.parse(r.time))],
+    ["request", `${r.method} ${readable(r.path)}`], ["answer", `${r.status} ${r.code ?? ""}`], ["request ID", r.request_id], ["time", clock(Date.parse(r.time))],
     ["way", `from ${r.client} through ${r.frontend}${r.owner ? ` to ${r.owner}, for range ${r.range}` : ""}`],
   ];
   return element("details", { key: r.request_id },
     element("summary", {},
       element("b", {}, millis(r.ms)), bar, element("span", {}, longest && `${longest} ${whole((100 * longestMs) / r.ms)}%`),
       element("span", {}, r.operation, r.status >= 400 && element("mark", {}, `${r.status}`)),
-      element("code", {}, r.path), small(r.owner ? `${r.frontend} → ${r.owner}` : r.frontend), element("time", {}, clock(Date.parse(r.time)))),
+      element("code", {}, readable(r.path)), small(r.owner ? `${r.frontend} → ${r.owner}` : r.frontend), element("time", {}, clock(Date.parse(r.time)))),
     element("dl", {}, ...facts.flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)])));
 }
 
