@@ -86,6 +86,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [small-blobs](small-blobs.md) | Small blobs are committed in groups, and still written through the page cache. |
 | [blob-bodies](blob-bodies.md) | Bodies go to extents through the range's owner; tiny ones stay in their row, and long reads go direct. |
 | [large-blobs](large-blobs.md) | A block list or a copy with too many pieces for one command goes in steps, and needs no new kind of row. |
+| [hard-disks](hard-disks.md) | Sealed blob extents move to hard disks by ordinary copies, by age and by tier. |
 | [collecting-blobs](collecting-blobs.md) | The collector counts and copies the union of spans, and leaves extents of few blobs to empty by themselves. |
 | [entity-format](entity-format.md) | Entities are stored as typed properties, and their JSON is read and written by hand. |
 | [queue-layout](queue-layout.md) | A queue is a numbered line and small holds, so a receive never scans tombstones or rewrites the text. |
