@@ -92,6 +92,17 @@ func TestALostLeaderAndALostMajorityAreEventsThoughNobodyWatched(t *testing.T) {
 	})
 }
 
+func TestACoordinatorThatGoesAndComesBackMakesTwoEvents(t *testing.T) {
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		follower := slices.DeleteFunc(c.IDs(admin.Coordinator), func(id string) bool { return id == c.Leader() })[0]
+		overview(t, c)
+		c.Kill(follower)
+		awaitEvent(t, c, "the coordinator "+follower+" has stopped answering")
+		c.Start(follower)
+		awaitEvent(t, c, "the coordinator "+follower+" answers again")
+	})
+}
+
 func TestDataIsCalledSafeOnlyOnceRepairHasFinished(t *testing.T) {
 	harness.Run(t, harness.Options{}, func(t *testing.T, c *harness.Cluster) {
 		blobs := c.Clients().Blobs

@@ -106,3 +106,20 @@ func TestTheLastGoodBackupOutlastsItsLeader(t *testing.T) {
 		awaitMetric(c, c.Leader(), series, began, began+2)
 	})
 }
+
+func TestTheUsageSaysThatAFrontendHasRestarted(t *testing.T) {
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		restarted := func() bool { return strings.Contains(string(get(c, "n2", "/api/usage")), `"restarted":["n1"]`) }
+		time.Sleep(2 * time.Minute)
+		c.Kill("n1")
+		c.Start("n1")
+		time.Sleep(10 * time.Second)
+		if !restarted() {
+			t.Error("nothing says that requests are missing")
+		}
+		time.Sleep(2 * time.Minute)
+		if restarted() {
+			t.Error("the note stays")
+		}
+	})
+}

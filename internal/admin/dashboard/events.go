@@ -35,6 +35,21 @@ func describeEvents(s *admin.Status, leadership []Event) []Event {
 	return events[max(0, len(events)-maxEvents):]
 }
 
+// coordinatorsChanged dates a change by the status that first showed it.
+func coordinatorsChanged(before, after []admin.NodeStatus, at time.Time) (events []Event) {
+	for _, n := range after {
+		if !slices.Contains(n.Roles, admin.Coordinator) {
+			continue
+		}
+		i := slices.IndexFunc(before, func(old admin.NodeStatus) bool { return old.ID == n.ID })
+		if down := n.State == admin.Down; i >= 0 && down != (before[i].State == admin.Down) {
+			change := map[bool]string{true: " has stopped answering", false: " answers again"}[down]
+			events = append(events, Event{Time: at.UnixMilli(), Kind: "leader", Text: "the coordinator " + n.ID + change})
+		}
+	}
+	return events
+}
+
 func describeChange(e partition.Event) Event {
 	described := Event{Time: time.Unix(0, e.Time).UnixMilli(), Kind: string(e.Kind), Reason: e.Reason}
 	if len(e.From) == 0 || len(e.To) == 0 {

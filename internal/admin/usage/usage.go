@@ -25,6 +25,9 @@ const (
 	MaxLargest   = 20
 )
 
+// startsApart is how far apart the front-ends of a cluster may begin, when they are started together.
+const startsApart = 5 * time.Second
+
 // Usage is the traffic of about the last minute. Each list has the busiest, or the slowest, first.
 type Usage struct {
 	Accounts   []Line `json:"accounts"`
@@ -35,7 +38,8 @@ type Usage struct {
 	Largest *Largest `json:"largest,omitempty"` // Nil until the first weighing has ended.
 
 	UnlistedAccounts int      `json:"unlisted_accounts"`
-	Silent           []string `json:"silent"` // The front-ends whose traffic is missing.
+	Silent           []string `json:"silent"`              // The front-ends whose traffic is missing.
+	Restarted        []string `json:"restarted,omitempty"` // Those that began well after the others, so that their earlier traffic is missing.
 
 	Slowest        []traffic.Record `json:"slowest"`
 	SlowestEarlier []traffic.Record `json:"slowest_earlier"` // As in traffic.Report.
@@ -157,6 +161,9 @@ func Merge(reports []admin.Answer[traffic.Report]) *Usage {
 		if answer.Err != nil {
 			u.Silent = append(u.Silent, answer.Node)
 			continue
+		}
+		if report.Span < least-startsApart {
+			u.Restarted = append(u.Restarted, answer.Node)
 		}
 		resources.add(report.Resources, max(report.Span, least))
 		operations.add(report.Operations, max(report.Span, least))

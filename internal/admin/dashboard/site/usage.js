@@ -66,11 +66,12 @@ export function showUsage(usage) {
 }
 
 // showGaps says what the tables lack.
-export function showGaps({ error, silent }) {
-  const more = silent?.length > maxSilentNamed ? ` and ${whole(silent.length - maxSilentNamed)} more` : "";
+export function showGaps({ error, silent, restarted }) {
+  const named = (ids) => ids.slice(0, maxSilentNamed).join(", ") + (ids.length > maxSilentNamed ? ` and ${whole(ids.length - maxSilentNamed)} more` : "");
   const text = [
     error && `These tables cannot be brought up to date: ${error}.`,
-    silent?.length && `The requests of ${silent.slice(0, maxSilentNamed).join(", ")}${more} are missing from these tables.`,
+    silent?.length && `The requests of ${named(silent)} are missing from these tables.`,
+    restarted?.length && `${named(restarted)} started in the last minute, so any requests from before that are missing.`,
   ].filter(Boolean).join(" ");
   byId("gaps").hidden = !text;
   patch(byId("gaps"), [new Text(text)]);
