@@ -27,6 +27,7 @@ The record says which replicas were made on hard disks, but no safety rests on t
 ## What the crossings found
 
 - A restore of more than the SSDs hold outran the moves, and failed as full. It now waits while the SSDs are being emptied.
+- An extent on hard disks was never coded while one of the racks that its code needed had none. One fragment may now go to SSDs that are half empty.
 - The default quota counted only the SSDs' room, so it would have stopped an account at nine times that. It now counts both classes.
 
 ## Measurements

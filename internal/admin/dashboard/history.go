@@ -57,7 +57,7 @@ type History struct {
 	status     *admin.Status
 	frames     []Frame // Never changed once added.
 	repairPeak int64
-	seats      []Event // Coordinators that went or came back between two statuses.
+	absences   []Event // Coordinators that went or came back between two statuses.
 }
 
 // Add takes in the status at a time.
@@ -65,8 +65,8 @@ func (h *History) Add(at time.Time, status *admin.Status) {
 	frame := Frame{Time: at.UnixMilli()}
 	frame.Bands, frame.Heat = bands(status.Ranges)
 	if h.status != nil {
-		h.seats = append(h.seats, coordinatorsChanged(h.status.Nodes, status.Nodes, at)...)
-		h.seats = h.seats[max(0, len(h.seats)-maxLeadershipEvents):]
+		h.absences = append(h.absences, coordinatorsChanged(h.status.Nodes, status.Nodes, at)...)
+		h.absences = h.absences[max(0, len(h.absences)-maxLeadershipEvents):]
 		frame.Traffic = trafficBetween(h.status.Nodes, status.Nodes, at.Sub(h.at))
 		if last := h.frames[len(h.frames)-1]; slices.Equal(last.Bands, frame.Bands) {
 			frame.Bands = last.Bands // One copy will do.
@@ -85,7 +85,7 @@ func (h *History) Overview(after int64) Overview {
 	return Overview{
 		Time: h.at.UnixMilli(), Verdict: s.Verdict, Leader: s.Leaders.PartitionManager, Balancing: s.Balancing,
 		Nodes: s.Nodes, Ranges: len(s.Ranges), Extents: s.Extents, Repair: s.Repair, Space: s.Space, Erasure: s.Erasure, Sites: s.Sites, RepairPeak: h.repairPeak,
-		HotKeys: h.HotKeys, Events: describeEvents(s, slices.Concat(h.Leadership, h.seats)), Frames: framesAfter(h.frames, after),
+		HotKeys: h.HotKeys, Events: describeEvents(s, slices.Concat(h.Leadership, h.absences)), Frames: framesAfter(h.frames, after),
 		BusiestRanges: admin.DescribeRanges(busiest(s.Partitions.Ranges)), LastBackup: s.LastBackup,
 	}
 }

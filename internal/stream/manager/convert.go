@@ -127,7 +127,7 @@ func (cv *converter) start(c conversion, width int) bool {
 		tolerated |= ejected
 	}
 	var taken racks
-	hard := cv.meta.belongsOnHardDisks(c.extent, cv.now)
+	hard, onSSDs := cv.meta.belongsOnHardDisks(c.extent, cv.now), 0
 	for index := range width {
 		part := c.part(index)
 		takesHardDisk := func(n *node) bool { return hard && n.hard.hasHeadroom(part.Length) }
@@ -137,8 +137,12 @@ func (cv *converter) start(c conversion, width int) bool {
 			}
 			if takesHardDisk(n) {
 				return objectionToHardCopy(n, part.Length, cv.now)
-			} else if c.extent.isOnHardDisks() { // It keeps its form rather than come back to the SSDs.
-				return ruledOut
+			} else if c.extent.isOnHardDisks() {
+				// One part may come back to SSDs that are half empty, or one failed disk could stop all conversions.
+				if onSSDs > 0 || n.ssd().freeAfterCopying(part.Length) < n.usedBytes {
+					return ruledOut
+				}
+				return objectionToCopy(n, part.Length, true, cv.now) | lacksHardDisk
 			}
 			if cv.now < cv.freedAt && !n.ssd().hasRoom(part.Length) {
 				return ruledOut
@@ -149,6 +153,9 @@ func (cv *converter) start(c conversion, width int) bool {
 			return false
 		}
 		c.hard.set(index, takesHardDisk(target))
+		if !c.hard.has(index) {
+			onSSDs++
+		}
 		c.targets, taken = append(c.targets, target), append(taken, target.Rack)
 	}
 	cv.launch(c)

@@ -180,6 +180,19 @@ func TestCodedBlobsMoveToHardDisksAndStayThereInEitherForm(t *testing.T) {
 	})
 }
 
+func TestOldBlobsAreCodedThoughOneRackOfAllThatTheCodeNeedsHasNoHardDisk(t *testing.T) {
+	withCodedCluster(t, 6, 1, func(c codedCluster) {
+		c.addHardDisks(slices.Sorted(maps.Keys(c.nodes))[1:]...)
+		e := c.writeCoded()
+		call(c.leaderState, stream.SetHardAfter, 0)
+		c.setErasure(stream.ErasureOff, time.Second)
+		c.awaitClasses(e.ID, 0, 3)
+		c.setErasure(stream.ErasureOn, time.Second)
+		c.await("the replicas to go", time.Minute, func() bool { return c.status().Erasure.ReplicatedBytes == 0 })
+		c.must(c.readAll(c.newReader()))
+	})
+}
+
 // This is TestCodedExtentsOutlastRandomFaults while extents move, and while the hard disks of the unlucky racks fail too.
 func TestExtentsOnHardDisksOutlastRandomFaults(t *testing.T) {
 	for seed := range *codedSeeds {
