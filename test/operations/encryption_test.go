@@ -164,8 +164,9 @@ func TestAClusterIsEncryptedWhileItServes(t *testing.T) {
 	awaitHealthy(c)
 	old, l := c.PlantMarkers(), startLoad(t, c, "an1", "bn1")
 	spread(t, c, l)
+	found := old.FindOnDisks(c)
 	for _, kind := range []string{"tiny", "small", "large", "row", "message", "metadata", "the bytes of the key " + c.Key} {
-		if found := old.FindOnDisks(c); !slices.Contains(found, kind) || old.SaidToBeEncrypted(c) {
+		if !slices.Contains(found, kind) || old.SaidToBeEncrypted(c) {
 			t.Fatalf("without encryption the search must find %s, and finds %q", kind, found)
 		}
 	}
