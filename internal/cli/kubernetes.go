@@ -22,8 +22,11 @@ func secretsCommand() *cobra.Command {
 		Long: `Print the Secrets that the chart mounts, for kubectl.
 
 With --new it draws a new cluster's secrets, and keeps them in DIR. Without, it prints those of DIR
-again with fresh certificates, which running nodes take up by themselves. Give the same names each time.`,
+again with fresh certificates, which running nodes take up by themselves. DIR remembers the names too.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := r.Recall(); err != nil {
+				return err
+			}
 			secrets, err := local.KubernetesSecrets(r)
 			if err != nil {
 				return err
@@ -42,9 +45,9 @@ again with fresh certificates, which running nodes take up by themselves. Give t
 	flags := cmd.Flags()
 	flags.StringVar(&r.Dir, "dir", "", "the directory that keeps the secrets")
 	flags.BoolVar(&r.New, "new", false, "draw those of a new cluster")
-	flags.StringVar(&r.Name, "name", "strake", "the name of the Helm release")
-	flags.StringVar(&r.Namespace, "namespace", "default", "its namespace")
-	flags.StringVar(&r.ClusterDomain, "cluster-domain", "cluster.local", "as the chart's clusterDomain")
+	flags.StringVar(&r.Name, "name", "", "the name of the Helm release (default strake)")
+	flags.StringVar(&r.Namespace, "namespace", "", "its namespace (default default)")
+	flags.StringVar(&r.ClusterDomain, "cluster-domain", "", "as the chart's clusterDomain (default cluster.local)")
 	flags.StringSliceVar(&r.Hosts, "hosts", nil, "further `NAMES` or addresses by which clients come, such as a load balancer's")
 	flags.StringVar(&r.Domain, "domain", "", "have the certificate cover ACCOUNT.blob.`NAME`, and likewise queue, table and dfs")
 	authorityFlags(cmd, &r.Authority)

@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,14 +30,38 @@ var drawnSecrets = map[string]func() string{"admin-token": rand.Text, "key1": Ne
 // errLaidOutByChart refuses what a cluster in Kubernetes does in another way.
 var errLaidOutByChart = errors.New("this cluster's nodes and certificates come from its chart and its Secrets; see docs/operations/kubernetes.md")
 
-// Release names an installation of the chart, and the directory that keeps its secrets.
-type Release struct {
-	Dir, Name, Namespace, ClusterDomain string
+// releaseFile keeps the names that the Secrets were last made for, so that a renewal drops none.
+const releaseFile = "release.json"
 
-	New       bool // The secrets are to be drawn.
-	Authority FirmsAuthority
-	Hosts     []string // Further names by which clients come.
-	Domain    string
+// Release names an installation of the chart, and the directory that keeps its secrets. An empty name means the last one, or else the default.
+type Release struct {
+	Dir       string         `json:"-"`
+	New       bool           `json:"-"` // The secrets are to be drawn.
+	Authority FirmsAuthority `json:"-"`
+
+	Name          string   `json:"name"`
+	Namespace     string   `json:"namespace"`
+	ClusterDomain string   `json:"cluster_domain"`
+	Hosts         []string `json:"hosts"` // Further names by which clients come.
+	Domain        string   `json:"domain"`
+}
+
+// Recall fills in the names that are empty.
+func (r *Release) Recall() error {
+	last := Release{Name: "strake", Namespace: "default", ClusterDomain: "cluster.local"}
+	if text, err := disk.ReadText(filepath.Join(r.Dir, releaseFile)); err == nil {
+		if err := json.Unmarshal(text, &last); err != nil {
+			return fmt.Errorf("%s: %w", filepath.Join(r.Dir, releaseFile), err)
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	r.Name, r.Namespace = cmp.Or(r.Name, last.Name), cmp.Or(r.Namespace, last.Namespace)
+	r.ClusterDomain, r.Domain = cmp.Or(r.ClusterDomain, last.ClusterDomain), cmp.Or(r.Domain, last.Domain)
+	if r.Hosts == nil {
+		r.Hosts = last.Hosts
+	}
+	return nil
 }
 
 func (r Release) hosts() []string {
@@ -125,10 +150,11 @@ func KubernetesSecrets(r Release) (map[string]map[string][]byte, error) {
 			return nil, err
 		}
 	}
+	names, _ := json.Marshal(r) // They are only strings.
 	return map[string]map[string][]byte{
 		r.Name + "-nodes": nodes, r.Name + "-coordinators": coordinators,
 		r.Name + "-operator": {admin.OperatorCertFile: operator.Cert, admin.OperatorKeyFile: operator.Key},
-	}, nil
+	}, node.WriteFile(filepath.Join(r.Dir, releaseFile), names)
 }
 
 // DescribePods makes dir a cluster's directory, or brings its list of nodes up to date. Each line of the file has a pod's name, its

@@ -20,8 +20,10 @@ func TestAReleasesSecretsAreDrawnOnceAndOnlyWhenAsked(t *testing.T) {
 	if _, err := KubernetesSecrets(r); err == nil || !strings.Contains(err.Error(), "would be lost") {
 		t.Fatalf("a second draw gives %v", err)
 	}
-	r.New = false
-	for secret, files := range must.Get(KubernetesSecrets(r)) {
+	r = Release{Dir: r.Dir}
+	must.Succeed(t, r.Recall())
+	second := must.Get(KubernetesSecrets(r))
+	for secret, files := range second {
 		for name, content := range files {
 			isRenewed := strings.HasSuffix(name, ".pem") && !strings.HasSuffix(name, "ca.pem") || name == "node.key" || name == "operator.key"
 			if bytes.Equal(content, first[secret][name]) == isRenewed {
@@ -32,7 +34,7 @@ func TestAReleasesSecretsAreDrawnOnceAndOnlyWhenAsked(t *testing.T) {
 			}
 		}
 	}
-	shown := must.Get(certs.Parse(first["depot-nodes"]["short-lived.pem"]))
+	shown := must.Get(certs.Parse(second["depot-nodes"]["short-lived.pem"]))
 	for _, host := range []string{"depot-r1-0.depot-nodes.storage.svc.cluster.local", "depot.storage.svc.cluster.local", "depot", "store.example.com"} {
 		must.Succeed(t, shown.VerifyHostname(host))
 	}
