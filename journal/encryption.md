@@ -74,6 +74,10 @@ Wrapping the same data keys again would protect nothing: the old wrapping stays 
 
 A rewrite has to reach extents that nothing would otherwise end: a log's and a blob writer's unused spares, and tables that a compaction keeps as they are.
 
+One more kind was found by seed 9 of the simulation, and by one run in 13 of a test that restarts the leader: an extent whose allocation was never answered. Its owner does not know of it, so it stayed until the range moved, and a rewrite never ended. Now a rewrite has the owner compare its list with the manager's, while none of its allocations or links is under way.
+
+A rebuild with the wrong master key installed the state, and then waited five minutes for a leader. Now it asks the coordinators for their keys first.
+
 A wrong guess: the command first accepted a coordinator that had the new key anywhere in its file. One with the lines in the other order would later have offered the former key as new, and a second rotation would have gone back to it. Now the key must be first everywhere.
 
 ## Checks

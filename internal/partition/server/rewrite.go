@@ -26,6 +26,9 @@ func (r *Range) rewriteBlobs(ctx context.Context, wanted func(stream.Extent) boo
 func (s *Server) rekey(ctx context.Context, request partition.RekeyRequest) (rpc.None, error) {
 	return onRange(s, func(r *Range, ctx context.Context) (none rpc.None, err error) {
 		r.set.Outdate(request.Key)
+		if err := r.set.DropOutdatedStrays(ctx); err != nil {
+			return none, err
+		}
 		if _, err := r.rewriteBlobs(ctx, r.set.IsOutdated); err != nil || !r.set.HasOutdated(stream.Rows) {
 			return none, err
 		}

@@ -48,6 +48,7 @@ type Set struct {
 	retained    []stream.ExtentID
 	spareTables []*location // See PrepareRelease.
 	lastToken   uint64
+	allocating  int  // Calls of allocate that have yet to list their extent.
 	keptAll     bool // Its last commit has been made up, and no note or commit may follow.
 }
 
@@ -185,12 +186,18 @@ func (s *Set) allocate(ctx context.Context, request stream.AllocateRequest) (*lo
 	s.mu.Lock()
 	s.lastToken++
 	request.Owner, request.Token = s.owner, s.lastToken
+	s.allocating++
 	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.allocating--
+	}()
 
 	extent, err := askManager(ctx, s.client, stream.Allocate, request)
 	if rpc.CodeOf(err) == rpc.Unknown && ctx.Err() == nil {
 		// Asking again finds the extent, if there is one. Failing that, it stays
-		// listed and empty until the next owner drops it.
+		// listed and empty until the next owner drops it, or DropOutdatedStrays does.
 		extent, err = stream.Allocate.CallWithin(ctx, slowManagerTimeout, s.client.config.Leader, request)
 	}
 	if err != nil {

@@ -115,3 +115,27 @@ func TestAnOwnerLearnsAgainWhatItsCacheHasLost(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOwnerDropsOnlyTheOutdatedExtentsThatItNeverHeardOf(t *testing.T) {
+	withOwner(t, func(c *cluster, own *machine, set *Set) {
+		known, err := set.allocate(c.ctx, stream.AllocateRequest{Kind: stream.Log})
+		c.must(err)
+		_, err = askManager(c.ctx, own.client, stream.Allocate, stream.AllocateRequest{Owner: set.owner, Kind: stream.Log})
+		c.must(err)
+		expectLeft := func(count int) {
+			t.Helper()
+			c.must(set.DropOutdatedStrays(c.ctx))
+			c.must(set.Commit([]byte("root"), nil))
+			state, err := askManager(c.ctx, own.client, stream.Preview, set.owner.Set)
+			if err != nil || len(state.Extents) != count || state.Extents[0].ID != known.extent.ID {
+				t.Fatalf("the set lists %v (%v), want %d from extent %d on", state.Extents, err, count, known.extent.ID)
+			}
+		}
+		expectLeft(2)
+		set.Outdate(known.extent.KeyNumber + 1)
+		set.allocating++ // Its answer may be on the way.
+		expectLeft(2)
+		set.allocating--
+		expectLeft(1)
+	})
+}
