@@ -16,6 +16,7 @@ import (
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	streammanager "strake/internal/stream/manager"
 	"strake/internal/stream/mirror"
 	"strake/internal/wait"
 	"strake/internal/wire"
@@ -122,6 +123,9 @@ func (c *Client) Rebuild(ctx context.Context, found mirror.Finding, choice accou
 	if found.Order.Number > coordinator.MaxRecovery {
 		return d, fmt.Errorf("nothing was changed, since this would be recovery number %d, and the last is %d", found.Order.Number, coordinator.MaxRecovery)
 	}
+	if err := checkMasterKey(ctx, c, members, found.State); err != nil {
+		return d, err
+	}
 	found.Recovery = found.Order.Number
 	d = d.AfterRebuild(before, found.Recovery*coordinator.RecoveryStride, choice)
 	err = c.replaceState(ctx, members, found.Rebuild, found.Order, d)
@@ -137,6 +141,21 @@ func (c *Client) Rebuild(ctx context.Context, found mirror.Finding, choice accou
 		}
 	}
 	return d, err
+}
+
+// checkMasterKey fails if each of the members says that it lacks the state's master key, so that none could lead.
+func checkMasterKey(ctx context.Context, c *Client, members []coordinator.Member, state coordinator.State) error {
+	id, err := streammanager.MasterKeyIn(state)
+	if err != nil || id == "" {
+		return err
+	}
+	for _, member := range members {
+		held, err := stream.ListMasterKeys.CallWithin(ctx, resumeTimeout, member.Peer(c.Endpoint), rpc.None{})
+		if slices.Contains(held, id) || err != nil && rpc.CodeOf(err) != rpc.Invalid {
+			return nil
+		}
+	}
+	return fmt.Errorf("nothing was changed, since the cluster needs the master key %s, and no coordinator has it; give it to them, and run this again", id)
 }
 
 // hasLostPermit reports whether too few of the coordinators that were allowed to recover still can. A permit is kept only in memory.

@@ -69,7 +69,16 @@ func TestNoDiskHoldsPlaintextAfterARepairARebuildOrARestoreUnderAnotherKey(t *te
 
 	coordinators := c.IDs(admin.Coordinator)
 	c.Wipe(coordinators...)
+	right := string(must.Get(os.ReadFile(masterKeyOf(c, "c1"))))
+	writeMasterKey(t, c, keyring.NewMasterText(), coordinators...)
 	c.StartNodes(coordinators...)
+	c.Await("a rebuild to be refused for its key", func() error {
+		if _, err := c.Run("coordinator", "rebuild"); !strings.Contains(fmt.Sprint(err), "needs the master key") {
+			return fmt.Errorf("it gave %v", err)
+		}
+		return nil
+	})
+	writeMasterKey(t, c, right, coordinators...)
 	c.Await("the rebuild", func() error { _, err := c.Run("coordinator", "rebuild"); return err })
 	c.Reload()
 	c.AwaitHealthy()

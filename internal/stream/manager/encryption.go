@@ -10,6 +10,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/keyring"
+	"strake/internal/wire"
 )
 
 // keyKeeper looks after the data keys. They are a record like any other, so the mirror has each before any extent that needs it.
@@ -27,6 +28,21 @@ func (s *Standby) CheckKeys() error {
 		s.service.config.Log.Error("this coordinator cannot lead", "error", err)
 	}
 	return err
+}
+
+// MasterKeyIn returns the ID of the master key that a state needs, if any.
+func MasterKeyIn(state coordinator.State) (string, error) {
+	var keys keyring.Ring
+	name := recordKey(keysRecord, uint64(0))
+	err := state.Replay(func(op coordinator.Op) error {
+		if op.Key == name {
+			if r := wire.NewReader(op.Value); r.Byte() == recordFormat {
+				keys.Read(&r)
+			}
+		}
+		return nil
+	})
+	return keys.Master(), err
 }
 
 func (s *Service) listMasterKeys(context.Context, rpc.None) ([]string, error) {
