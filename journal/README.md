@@ -117,6 +117,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [experiments](experiments.md) | A change is switched on and off within one run, in random blocks, which shows 1% in two minutes; a normal build pays nothing. |
 | [pipeline](pipeline.md) | A request wakes its front-end once and takes one turn at its owner, which saved 3 to 8%. Lines and loans would save 7% more on 32 cores, but are not yet fair. It lists the next steps. |
 | [what-a-core-is-worth](what-a-core-is-worth.md) | Several loops cost more than one because busy virtual processors share cores, and not because loops share state. Fewer loops, which offer their cores between batches, beat every design that kept more of them busy. |
+| [heap-size](heap-size.md) | A large heap may hold as much garbage as is live, and no longer four times that. Fresh memory costs a virtual machine more than collections do. |
 | [lines-and-loans](lines-and-loans.md) | A range's commands share a runner. Nothing is lent, since only the fair queue costs anything, and skipping it slowed a light tenant. Admission no longer starves a node whose processors all run loops. |
 | [front-end-path](front-end-path.md) | A loop fetches a request's memory one task ahead, which saves 3%. Requests do not pass the fair queue, though that saved 2%. |
 | [waking-threads](waking-threads.md) | Short time slices and huge pages stay, and a batching poller did until the event loops; spinning, pinning and ticks do not. |

@@ -17,12 +17,11 @@ import (
 )
 
 const (
-	// A storage node lets garbage grow to several times what is live, within its budget. While
-	// the caches are still empty that would be a collection every few milliseconds
-	// under load, so the percentage rises until it allows minGarbageBytes.
-	minGCPercent    = 400
-	maxGCPercent    = 2000
-	minGarbageBytes = 96 << 20
+	// A storage node lets garbage grow to several times what is live, within its budget, until that is about ampleGarbageBytes. More would
+	// cost more than it saved, since memory is dear when it is first touched (journal/heap-size.md). While the caches are still
+	// empty there would be a collection every few milliseconds under load, so the percentage rises until it allows minGarbageBytes.
+	minGarbageBytes, ampleGarbageBytes = 96 << 20, 384 << 20
+	maxGCPercent                       = 2000
 
 	// The share of the budget that Go's runtime may use; the rest, and at least
 	// programBytes, is for the program's own pages. However small the budget, connections
@@ -193,11 +192,22 @@ func yieldCache(ctx context.Context, limit int64, cede func(bytes int64)) {
 func paceCollector(current int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	percent := min(max(100*int(minGarbageBytes/(1+live[0].Value.Uint64())), minGCPercent), maxGCPercent)
+	percent := gcPercent(live[0].Value.Uint64())
 	if percent != current { // Setting it stops the world.
 		debug.SetGCPercent(percent)
 	}
 	afterNextCollection(paceCollector, percent)
+}
+
+// gcPercent goes in steps, so that it seldom changes.
+func gcPercent(liveBytes uint64) int {
+	switch {
+	case liveBytes >= ampleGarbageBytes:
+		return 100
+	case liveBytes >= ampleGarbageBytes/2:
+		return 200
+	}
+	return min(max(100*int(minGarbageBytes/(1+liveBytes)), 400), maxGCPercent)
 }
 
 // afterNextCollection ties f to an object that the next collection finds dead.

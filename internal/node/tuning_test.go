@@ -68,3 +68,12 @@ func TestEveryStorageRoleHasAMemoryLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestGarbageHasRoomButDoesNotMultiplyALargeHeap(t *testing.T) {
+	for live := uint64(8 << 20); live < 1<<40; live += live / 8 {
+		garbage := live * uint64(gcPercent(live)) / 100
+		if garbage < minGarbageBytes*3/4 || garbage > max(live, 2*ampleGarbageBytes) {
+			t.Errorf("%d MiB that are live allow %d of garbage", live>>20, garbage>>20)
+		}
+	}
+}
