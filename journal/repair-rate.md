@@ -50,7 +50,7 @@ By arithmetic, 20 TB of fragments need 240 TB of reads, or 420 GB for each of 57
 
 [The sixth run on 600 nodes](full-size.md#600-nodes-the-sixth-time) repaired 3.4 MB/s for each survivor. A rack of 45 TB in half an hour needs 45,000,000 / 570 / 1,800 = **44 MB/s**, into each survivor and out of it, and clients' p99 may double.
 
-We lost two of ten virtual machines under `depots`, at 750 requests/s for each surviving machine with three nodes, or 250 with one. A patch logged each ping, step and sync. Every row is one run, and the hosts took 3 to 18% of the processors, varying within each run, so the ratios of p99 are rough.
+We lost two of ten virtual machines under `depots`, at 750 requests/s for each surviving machine with three nodes, or 250 with one. A patch logged each ping, step and sync. Every row is one run, and the hosts took 3 to 23% of the processors, varying within each run, so the ratios of p99 are rough.
 Rows that follow another on the same cluster lost a second pair of machines. No request failed, and both checkers passed each time.
 
 | nodes a machine | design | MB/s while a node copied | p99 before, during and after, ms | the disk's budget |
@@ -60,15 +60,16 @@ Rows that follow another on the same cluster lost a second pair of machines. No 
 | three | **both changes below** | 16 | 80, 102, about 47 | 140 to 820 KiB |
 | one | as it was | 46 | 23, 45, about 31 | 140 to 690 KiB |
 | one | **both changes below** | **66** | 51, 70, about 30 | 2.6 to 4 MiB |
+| one | **as it is now** (6d0dd935), with twice the data | **64** | 64, 55, about 26 | 1 to 3.7 MiB |
 
 The two runs with both changes also gave repair an eighth of the disk's time at least. That was not kept: the budget was seldom small enough for it to act, and it took a model of a disk that ten nodes share past its limit.
 
 There were four limits, and our first guess, that jitter alone held the pace at its least, was only a part of one.
 
-1. **The figure itself misled.** It divides the rack's bytes by the time of the last copy. A test's rack has about one extent for each survivor, so that is the time of the largest extent on the slowest node. Even with several extents for each survivor, the last row's figure was 40 MB/s against 66.
+1. **The figure itself misled.** It divides the rack's bytes by the time of the last copy. A test's rack has about one extent for each survivor, so that is the time of the largest extent on the slowest node. Even with several extents for each survivor, the fifth row's figure was 40 MB/s against 66.
    A rack of 45 TB has over 150 extents for each survivor. The judge now prints both figures.
 2. **The disk's scheduler blamed the disk for the processors.** A step took 0.4 to 0.7 ms, yet syncs were 1.3 to 1.5 times as long whenever copies ran, since a sync is timed by a loop that also encrypts the copies. The scheduler allowed 1.2 times, so it fell to its floor of 20 MiB/s, which reads and writes share. The runs above allowed a repair 1.75 times.
-   That broke two of the scheduler's tests, which we had not run often enough. The model of a disk that ten nodes share passed its limit of 2 ms in 2 runs of 100, so the factor is now 1.6, which real machines have not seen.
+   That broke two of the scheduler's tests, which we had not run often enough. The model of a disk that ten nodes share passed its limit of 2 ms in 2 runs of 100, so the factor is now 1.6.
    And with the larger budget a repair got less of the disk than a compaction, in 77 runs of 100. We guessed that small steps were passing large ones, but forbidding that left 59. The cause was older: steps that a class is guaranteed were charged as turns in the fair queue, which ran its time ahead of the classes that waited.
    A repair that had all its steps in flight for a moment then came back behind their whole backlog. Guaranteed steps now take no turn, and repair, compaction and the scrub get 8, 4 and 1 parts in 200 runs of 200.
 3. **Paces that shared a link drifted apart.** Each doubles or halves by the same rule whatever its rate, so the node with the kindest base took all. At one moment a tenth of the nodes were at the least rate of 1 MiB/s, and a tenth over 130. The slow ones then ended last: one copied at 6 MB/s while the other seven had finished.
@@ -76,7 +77,8 @@ There were four limits, and our first guess, that jitter alone held the pace at 
    A square root made the model of a shared link 2.0 times slower, and the fourth root 1.65 times, at 29 MB/s. That model's test allowed 1.5, which was the old target. It now allows 1.75, and asks for 25 MB/s where it asked for 9.
 4. **Three nodes share one tunnel,** with one thread. Forced to 147 MB/s each way, a machine's median ping went from 2.3 to 6.3 ms, and clients' median from about 9 to 25. So the pace is right to hold back there, and the 600-node run cannot show the target. The changes gained no rate in that layout, on machines that were also worse that time.
 
-**With a machine for each node the target is met:** 66 MB/s mends 45 TB in 20 minutes. The p99 was 1.4 times what it had been just before, but 2.3 times what it fell to afterwards, when the hosts also took half as much.
+**With a machine for each node the rate is met, and the limit on p99 is not shown to be.** At 64 MB/s, 45 TB take 21 minutes. In the last two rows p99 was 1.4 and 0.9 times what it had been just before, but the hosts' theft was falling meanwhile. Against the time afterwards it was 2.3 and 2.1 times, and in the last row the theft was about the same for half of the repair, so trust those.
+That run failed the judge, with 57 ms in the phase of the lost rack against the reference program's 25. The pace takes half as much again as the target needs, so a lower pivot is the next thing to try. It needs a run that turns repair on and off, since whole runs differ by more than the effect.
 Real links have more room than these tunnels. 44 MB/s is 3.5% of 10 Gb/s, and a piece of 256 KiB holds such a link for 0.2 ms, well within the 1 ms that a ping is allowed. A rack's thirty nodes take 10.6 Gb/s each way from its uplinks.
 Each disk must read and write 88 MB/s together. Here the sources read from the page cache, so that was not measured, and neither was a repair of more than a minute. In the scheduler's model a repair gets 88% of a quick disk, but a fifth of one that carries 100 MB/s, so a node with hard disks needs five of them or more.
 
