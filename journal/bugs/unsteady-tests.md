@@ -132,3 +132,5 @@ Takeovers, and extents with a node that has failed, do not wait. The price is th
   It now lets that attempt fail first, which takes no virtual time, and asserts the same. It then passed 1,500 of 1,500.
 - `TestDemo` ran into the 90 s that the harness gives any command, in 2 runs of 2 on cores that others shared. Timed by itself, it prepares its data in 6 s, and then takes 42 s that are mostly fixed waits, for repair and for hidden messages. On the shared cores the preparation took 54 s.
   That timeout only guards against a hang, and the demonstration checks the promised waits itself. The preparation and the acts now have 90 s each, which is looser in total. The arguments and the assertions are unchanged.
+- `TestEntitiesThatWereLeftInTheLogAreVerifiedAndRestored` again could not set its case up, which takes 70 writes of 60 KB a second. It had four in flight, so answers that took over 57 ms were enough.
+  We first blamed the SDK under the race detector, but plain HTTP saved under 2 ms a write. With syncs made 70 ms longer the test failed in the same way, and with 32 writes in flight it passed, once each. Its rate and its assertions are unchanged.

@@ -39,10 +39,11 @@ func TestEntitiesThatWereLeftInTheLogAreVerifiedAndRestored(t *testing.T) {
 	clients := source.Clients()
 	must.Get(clients.Tables.CreateTable(t.Context(), "Parcels", nil))
 	must.Succeed(t, source.Admin.ScatterAt(t.Context(), [][]byte{[]byte(source.Account + "/table/")}))
-	table, pace, written := clients.Tables.NewClient("Parcels"), rate.NewLimiter(120, 2), 0
+	const atOnce = 32 // So that slow answers do not lower the rate.
+	table, pace, written := clients.Tables.NewClient("Parcels"), rate.NewLimiter(120, atOnce), 0
 	source.Await("a flush under a heavy load", func() error {
 		var writes errgroup.Group
-		writes.SetLimit(4)
+		writes.SetLimit(atOnce)
 		for began := time.Now(); time.Since(began) < time.Second && pace.Wait(t.Context()) == nil; written++ {
 			// The padding makes the log busy, and is packed to nothing.
 			entity := fmt.Appendf(nil, `{"PartitionKey":"depot%d","RowKey":"%d","Scan":%q,"A":"%030000d","B":"%030000d"}`,
