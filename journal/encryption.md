@@ -86,6 +86,20 @@ A wrong guess: the command first accepted a coordinator that had the new key any
 - `strake chaos` rotates every 15 s. With seven racks and erasure coding it passed after 10 rotations, and with two sites after 18.
 - `test/operations` plants markers, and searches after a removal, a rebuild, and a restore under another key.
 
+## Attempts to break it
+
+An independent test used Python's SDKs on real processes, once for each row. It stored block, append and page blobs of 20 bytes to 5 MiB, with a snapshot, a copy and an uncommitted block, and rows and a message. It read them back after the steps, and searched every file for a marker. No byte was wrong.
+
+| what was done | what happened |
+| --- | --- |
+| A cluster of 0.8.0 was upgraded, and encrypted under load while a node was killed. Its backup was continued, and restored elsewhere. | All was read back. The marker stayed only in journals, until the disks were replaced one by one. |
+| Two sites rotated and rewrote during the seed, and the primary again with a backlog. They failed over and back. | All was read back at both, and neither had the marker. |
+| Coded blobs were rewritten with two of seven nodes down. One came back empty, another was removed, and coding was turned off. | The same. |
+| The coordinators were rebuilt while they had only the key from before a rotation. | None led, and the status named the key that was needed. With that key nothing was lost. The command itself was still waiting after 130 s. |
+| A forced recovery went back to before a rotation, which was then made again. | A second data key with the number 2 was drawn. The range showed a prefix of its writes, and later ones outlived a rebuild. |
+| The directory's key file was missing, another cluster's, or out of date. Three rotations ran at once. | The first two refused a rotation, and the others succeeded. No coordinator lost a key, and the cluster started again each time. |
+| Every key file was missing. | `strake up` made no new key, and logged which file each coordinator lacked. |
+
 ## Left as it is
 
 The keys at which ranges and tables begin stay in the managers' state. Encrypting the roots would hide those of tables, and not those of ranges.
