@@ -134,3 +134,7 @@ Takeovers, and extents with a node that has failed, do not wait. The price is th
   That timeout only guards against a hang, and the demonstration checks the promised waits itself. The preparation and the acts now have 90 s each, which is looser in total. The arguments and the assertions are unchanged.
 - `TestEntitiesThatWereLeftInTheLogAreVerifiedAndRestored` again could not set its case up, which takes 70 writes of 60 KB a second. It had four in flight, so answers that took over 57 ms were enough.
   We first blamed the SDK under the race detector, but plain HTTP saved under 2 ms a write. With syncs made 70 ms longer the test failed in the same way, and with 32 writes in flight it passed, once each. Its rate and its assertions are unchanged.
+- `TestAFailureAtEachStepOfEachChange` hung every time, once a move had its new owner ask the old one to yield. The test's servers did not ask, so it waited for that step while virtual time ran on.
+  They now ask as real ones do, and a step that never comes fails the test. Its faults and its limit are unchanged.
+
+The last was found by giving each of 1,438 cheap tests in virtual time 2.5 s of repeats under the race detector, about 175,000 runs in all. That also showed the disk's scheduler giving a repair less than a compaction, which had [just been mended](../repair-rate.md). No other test failed.

@@ -180,9 +180,12 @@ func (streams) PrepareLogs(context.Context, []string) {}
 
 func (s streams) HandOver(h stream.Handover) error { return s.Relink(h.Replaces, nil, h.Also...) }
 
-func (s streams) Admit(ctx context.Context, _ stream.Successor) (stream.SetState, error) {
+func (s streams) Admit(ctx context.Context, successor stream.Successor) (state stream.SetState, _ error) {
 	time.Sleep(time.Duration(s.admitTime.Load()))
-	return stream.SetState{}, s.term.Sync(ctx)
+	if successor.Asks { // The last owner's log stays open until it yields.
+		state.Extents = []stream.Extent{{ID: 1}}
+	}
+	return state, s.term.Sync(ctx)
 }
 
 func (s streams) Relink(from []stream.Owner, _ []stream.SetID, also ...coordinator.Op) error {
@@ -271,6 +274,7 @@ const stepTime = 20 * time.Millisecond // For a server to open, checkpoint or re
 
 type server struct {
 	*cluster
+	endpoint    *rpc.Endpoint
 	self        rpc.Node
 	incarnation uint64
 	clockSkew   time.Duration
@@ -317,6 +321,7 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 		s.incarnation, c.servers[id] = c.boots, s
 	})
 	endpoint := c.listen(ctx, self.Addr)
+	s.endpoint = endpoint
 	partition.Open.Serve(endpoint, s.open)
 	partition.StandBy.Serve(endpoint, func(_ context.Context, request partition.OpenRequest) (rpc.None, error) {
 		c.with(func() { s.stoodBy = append(s.stoodBy, request.Range.Assignment()) })
@@ -382,6 +387,9 @@ func (s *server) step(ctx context.Context, procedure string) error {
 	return nil
 }
 
+// predecessorTimeout is that of a real server.
+const predecessorTimeout = time.Second
+
 func (s *server) open(ctx context.Context, request partition.OpenRequest) (rpc.None, error) {
 	if request.ProcessIncarnation != s.incarnation {
 		return rpc.None{}, rpc.Errorf(rpc.Stale, "that was meant for another run")
@@ -396,6 +404,10 @@ func (s *server) open(ctx context.Context, request partition.OpenRequest) (rpc.N
 			s.skippingGap(request)
 		}
 	})
+	if before := request.Predecessor; before != nil { // As a real server does, it fences one that does not yield.
+		yield := partition.Order{Manager: request.Manager, Assignment: before.Assignment(), NoFlush: true}
+		_, _ = partition.Yield.CallWithin(ctx, predecessorTimeout, before.Owner.Peer(s.endpoint), yield)
+	}
 	err := s.step(ctx, "open")
 	s.with(func() {
 		if err == nil {

@@ -13,6 +13,7 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
+	"strake/internal/wait"
 )
 
 func TestOwnerFailures(t *testing.T) {
@@ -267,7 +268,9 @@ func TestAFailureAtEachStepOfEachChange(t *testing.T) {
 							}
 						})
 						go change(c)
-						<-struck
+						if _, reached := wait.Within(c.t.Context(), struck, time.Minute); !reached {
+							c.t.Fatal("the change never took that step")
+						}
 						time.Sleep(time.Millisecond)
 						if gap := c.gap("a") + c.gap("d") + c.gap("f") + c.gap("z"); gap > 2500*time.Millisecond {
 							c.t.Errorf("the gap was %v", gap)
