@@ -46,6 +46,7 @@ type node struct {
 	machine              *machine  // Nil until then.
 	strain               Strain
 	lost                 float64
+	linkUse              LinkUse
 	servesClients        bool
 	backlog              time.Duration
 	overloaded           bool
@@ -101,7 +102,7 @@ func (c *cluster) hear(r report, now time.Time) {
 		from.machine = c.machineOf(r.From.Addr, r.Machine, now)
 	}
 	from.member, from.heardAt, from.backlog, from.typical = r.From, now, r.Backlog, r.Typical
-	from.overloaded, from.lost, from.servesClients = r.Overloaded, r.Lost, r.ServesClients
+	from.overloaded, from.lost, from.linkUse, from.servesClients = r.Overloaded, r.Lost, r.LinkUse, r.ServesClients
 	probed, answering, isolated := c.countFindings(from, r.Findings, now)
 	if !isolated {
 		from.isolatedSince = time.Time{}
@@ -124,6 +125,8 @@ func (c *cluster) hear(r report, now time.Time) {
 			}
 			if !credible {
 				f = finding{}
+			} else if n.linkUse.IsFull() && n.isReporting(now) {
+				f.Slow = nil
 			}
 			n.crowd = len(c.ring) / neighboursPerNode
 			n.note(by, c.isNeighbour(from, n), f, now)
@@ -239,7 +242,7 @@ func (n *node) status(now time.Time) Status {
 	status := Status{
 		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
 		Failures: n.failures, Overdue: n.overdue, ReachableByPeers: n.isReachableByPeers(now),
-		PartiallyPartitioned: n.partiallyPartitioned && n.isReporting(now), Strain: n.strain,
+		PartiallyPartitioned: n.partiallyPartitioned && n.isReporting(now), Strain: n.strain, LinkUse: n.linkUse,
 	}
 	if n.machine != nil {
 		status.Stolen = n.machine.stolen

@@ -55,6 +55,7 @@ type Status struct {
 	Failures             int           `cbor:"Failures"`         // Since it was last healthy for long.
 	Strain               Strain        `cbor:"Strain,omitempty"` // Of its machine. If the node is otherwise Healthy, Seen, Left and Failures are the machine's.
 	Stolen               float64       `cbor:"Stolen,omitempty"` // How much more of its time its machine usually loses than others do.
+	LinkUse              LinkUse       `cbor:"LinkUse,omitempty"`
 }
 
 // StateForData is the state by which replicas are placed and read. A strained machine is as bad for those as a slow disk.

@@ -43,6 +43,9 @@ type Config struct {
 	// Stolen is as host.Stolen, and SpareProcessors as host.IdleProcessors. Without the second, pauses are not counted.
 	Stolen, SpareProcessors func() float64
 
+	// LinkUse is as host.LinkUse, or nil.
+	LinkUse func() float64
+
 	ServesClients bool // The node is a front-end.
 
 	// RestAfter is how long the node must have been idle for its watchers to probe it only once a second.
@@ -87,6 +90,7 @@ type Monitor struct {
 	overloads    uint16        // A bit for each interval, the latest lowest.
 	typical      time.Duration // See report.Typical.
 	starvation   starvation
+	linkUse      LinkUse
 	standing     standing
 	edition      int64 // These three are as in the last advice.
 	machine      machineRecord
@@ -283,6 +287,10 @@ func (m *Monitor) endIntervalLocked(number int, now time.Duration) {
 	mayAsk := !m.resting.Load() && (isRegular || !isIdle || m.overloads != 0 || m.worstLateness >= closeInterval)
 	m.measureBacklogLocked(mayAsk)
 	m.starvation.endInterval(&m.config, mayAsk || m.starvation.share() >= calmBelow/intervalsPerReport, now)
+	wasFull := m.linkUse.IsFull()
+	if mayAsk && m.config.LinkUse != nil {
+		m.linkUse = m.linkUse.next(m.config.LinkUse())
+	}
 	m.cutOff.Store(m.isCutOffLocked())
 	for _, w := range m.prober.watches {
 		w.observeUnfinishedSync()
@@ -294,7 +302,7 @@ func (m *Monitor) endIntervalLocked(number int, now time.Duration) {
 	hasLateAppend := slices.ContainsFunc(m.peers, func(p *Peer) bool { return p.late[Append].Load() })
 	isUnadvised := now-m.advisedAt > reportLife || len(m.prober.watches) == 0
 	isNewlyStarved := m.starvation.share() > starvedAbove && m.machine.Left == 0
-	if isRegular || isUnadvised || isNewlyStarved || hasLateAppend || len(m.slow) > 0 || m.overloads != 0 && number%2 == 0 || m.prober.isAmiss(now) {
+	if isRegular || isUnadvised || isNewlyStarved || wasFull != m.linkUse.IsFull() || hasLateAppend || len(m.slow) > 0 || m.overloads != 0 && number%2 == 0 || m.prober.isAmiss(now) {
 		m.reportDue.Notify()
 	}
 }

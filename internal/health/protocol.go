@@ -33,6 +33,7 @@ type report struct {
 
 	Lost          float64       `cbor:"Lost,omitempty"`   // See starvation.
 	Machine       machineRecord `cbor:"Machine,omitzero"` // As it was last told.
+	LinkUse       LinkUse       `cbor:"LinkUse,omitempty"`
 	ServesClients bool          `cbor:"ServesClients,omitempty"`
 	Edition       int64         `cbor:"Edition,omitempty"` // Of the standings that it has.
 }

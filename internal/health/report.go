@@ -48,7 +48,7 @@ func (m *Monitor) takeReport() report {
 	r := report{
 		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: m.backlog.Load().peak,
 		Overloaded: bits.OnesCount16(m.overloads) >= slowIntervals-1, // Sooner than it could be found slow.
-		Lost:       m.starvation.share(), Machine: m.machine, ServesClients: m.config.ServesClients, Edition: m.edition,
+		LinkUse:    m.linkUse, Lost: m.starvation.share(), Machine: m.machine, ServesClients: m.config.ServesClients, Edition: m.edition,
 	}
 	reaches := map[*Peer]reach{}
 	for _, w := range m.prober.watches {

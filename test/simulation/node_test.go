@@ -45,6 +45,21 @@ type node struct {
 	destroyed bool
 
 	faultyEncoder atomic.Bool
+	linkRate      atomic.Int64 // What it is told that its link carries, or 0.
+}
+
+func (n *node) linkUse() func() float64 {
+	var in, out int
+	at := time.Now()
+	return func() float64 {
+		earlierIn, earlierOut, seconds := in, out, time.Since(at).Seconds()
+		in, out = n.c.network.Carried(n.addr)
+		at = time.Now()
+		if rate := n.linkRate.Load(); rate > 0 && seconds > 0 {
+			return float64(max(in-earlierIn, out-earlierOut, 1)) / seconds / float64(rate)
+		}
+		return 0
+	}
 }
 
 type process struct {
@@ -120,7 +135,7 @@ func (n *node) run(ctx context.Context, p *process, disks []extent.Disk) {
 		p.stop()
 		return
 	}
-	monitor := health.NewMonitor(health.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader})
+	monitor := health.NewMonitor(health.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, LinkUse: n.linkUse()})
 	go monitor.Run(ctx)
 	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, Health: monitor, Window: background, Log: log})
 	ranges := server.New(server.Config{

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"strake/internal/health"
@@ -69,10 +71,20 @@ func (r *entry) leavesStrain(now time.Time) bool {
 	return r.owner.strain == health.Starved || r.owner.health != health.FailSlow && r.hasRested(now) && !r.owner.saturation.hasRisen(now)
 }
 
+func on(name string) bool { return strings.Contains(os.Getenv("X"), name) }
+
+// hasFaultyOwner reports whether the owner is fail-slow though its link and its processors have room, so that no load explains it.
+// A link may carry less than its stated rate, so this does not move a range again and again.
+func (r *entry) hasFaultyOwner(now time.Time) bool {
+	const maxMoves = 4
+	s := r.owner
+	return on("sick") && s.health == health.FailSlow && s.linkUse.HasRoom() && now.Sub(s.exhaustedAt) >= saturationMemory && r.slowMoves.count < maxMoves
+}
+
 // isSlow reports whether a server is to give up its ranges, though it runs.
 func (s *server) isSlow(c clusterConditions) bool {
 	if s.health != health.FailSlow {
-		return s.saturation.hasFallen(c.now) && !c.manyQueue && c.severalMachines
+		return s.saturation.hasFallen(c.now) && !c.manyQueue && c.severalMachines && !(on("stay") && s.linkUse.IsFull())
 	}
 	slowFor := c.now.Sub(s.failSlowSince)
 	if c.full && s.load >= busyLoad { // Any other server would probably be as slow.
@@ -127,14 +139,14 @@ func (p *failoverPolicy) chooseMoves(c clusterConditions) (slow, unrelieved []in
 			continue
 		}
 		rested := r.hasRested(c.now)
-		switch leaves := rested && r.owner.isSlow(c) || r.hasCollapsed(c) || c.hasTrustedServer && r.leavesStrain(c.now); {
+		switch leaves := rested && r.owner.isSlow(c) || r.hasCollapsed(c) || r.hasFaultyOwner(c.now) || c.hasTrustedServer && r.leavesStrain(c.now); {
 		case leaves && r.busy():
-			if !r.isHurried && !r.mayFinishSplit(c) {
+			if !r.isHurried && (!r.mayFinishSplit(c) || r.hasFaultyOwner(c.now)) {
 				r.interrupt(errors.New(reasonSlow))
 			}
 		case leaves:
 			slow = append(slow, i)
-		case rested && r.settled() && r.queue.Standing >= fallShowsFrom:
+		case rested && r.settled() && r.queue.Standing >= fallShowsFrom && !(on("stay") && r.owner.linkUse.IsFull()):
 			unrelieved = append(unrelieved, i)
 		}
 	}
