@@ -64,6 +64,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [strained-machines](strained-machines.md) | A machine whose processors are stolen is spared ranges, logs and clients, and is remembered for a minute. |
 | [budget-for-changes](budget-for-changes.md) | Optional changes have a budget, a move stops its range for no commit, and all of a surge's ranges are split at once. |
 | [gathering](gathering.md) | A large cluster's load goes to an eighth of its servers, and is moved there slowly if it lies on more. |
+| [full-links](full-links.md) | A node that knows its link's rate reports its use, which tells a busy node from a faulty one. |
 | [change-of-leader](change-of-leader.md) | A leader that resigns first finishes the changes that have stopped their ranges, and a new leader asks every owner what it serves. |
 | [handover](handover.md) | A range that moves seals a short log for its next owner, and does not flush while requests wait. |
 | [slow-releases](slow-releases.md) | A split whose last flush is too slow ends as a move, and jitter does not shrink the window for flushes. |

@@ -16,4 +16,9 @@ func (u LinkUse) IsFull() bool { return u >= fullLink }
 func (u LinkUse) HasRoom() bool { return u > 0 && u < fullLink }
 
 // next follows a rise at once, and a fall within two intervals.
-func (u LinkUse) next(latest float64) LinkUse { return max(LinkUse(latest), (u+LinkUse(latest))/2) }
+func (u LinkUse) next(latest LinkUse) LinkUse {
+	if latest == 0 {
+		return 0
+	}
+	return max(latest, (u+latest)/2)
+}

@@ -289,7 +289,7 @@ func (m *Monitor) endIntervalLocked(number int, now time.Duration) {
 	m.starvation.endInterval(&m.config, mayAsk || m.starvation.share() >= calmBelow/intervalsPerReport, now)
 	wasFull := m.linkUse.IsFull()
 	if mayAsk && m.config.LinkUse != nil {
-		m.linkUse = m.linkUse.next(m.config.LinkUse())
+		m.linkUse = m.linkUse.next(LinkUse(m.config.LinkUse()))
 	}
 	m.cutOff.Store(m.isCutOffLocked())
 	for _, w := range m.prober.watches {

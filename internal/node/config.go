@@ -118,6 +118,10 @@ type Network struct {
 	// Likewise. The default is `network.listen`.
 	ClientListen string `toml:"client_listen,omitempty" comment:"Likewise in place of listen."`
 
+	// The bytes a second that the machine's link carries each way, such as `'1.25GB'`. With it a node whose link is full is
+	// [told from a faulty one](../design/failure-detection.md#full-links). The default is the speed of the network card that has `network.host`, if that states one.
+	LinkRate Bytes `toml:"link_rate,omitempty" comment:"The bytes a second that the machine's link carries, if its network card does not say."`
+
 	// For other nodes, and for `strake` commands. It is required.
 	RPCPort int `toml:"rpc_port"`
 	// For the dashboard, metrics and health checks. It is required.

@@ -35,6 +35,7 @@ type Platform interface {
 	SchedulingDelay() func() time.Duration
 	IdleProcessors() func() float64
 	Stolen() func() float64
+	LinkUse(host string, bytesPerSecond int64) func() float64
 	OpenExitPort(ip string) int
 }
 
@@ -61,6 +62,10 @@ func (osPlatform) SchedulingDelay() func() time.Duration        { return host.Sc
 func (osPlatform) IdleProcessors() func() float64               { return host.IdleProcessors() }
 func (osPlatform) Stolen() func() float64                       { return host.Stolen() }
 func (osPlatform) OpenExitPort(ip string) int                   { return host.OpenExitPort(ip) }
+
+func (osPlatform) LinkUse(name string, bytesPerSecond int64) func() float64 {
+	return host.LinkUse(name, bytesPerSecond)
+}
 
 func (osPlatform) DialOutside(ctx context.Context, network, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, network, addr)

@@ -34,6 +34,7 @@ func (p *process) addMonitor() error {
 	p.monitor = health.NewMonitor(health.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Overloaded: p.platform.Overloaded(), Backlog: p.platform.SchedulingDelay(),
 		Stolen: p.platform.Stolen(), SpareProcessors: p.platform.IdleProcessors(), ServesClients: p.config.Has(admin.Frontend),
+		LinkUse:   p.platform.LinkUse(p.config.Network.Host, int64(p.config.Network.LinkRate)),
 		RestAfter: health.DefaultRestAfter, ExitPort: exitPort, AwaitExit: host.AwaitExit,
 	})
 	p.sources.Clock = p.endpoint.Clock()

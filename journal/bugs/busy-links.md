@@ -73,7 +73,7 @@ In the run of 27.8 s a split's last flush was given up by two owners in a row, w
 
 ## Left
 
-There was no time to have nodes report their links' traffic, and the balancer go by it. That would raise the load that is served in time, and no wait is bounded under one that the links cannot carry.
+Nodes that know their links' rates now [report their use](../full-links.md), and no wait then passed 5.1 s in fifteen runs. The bug remains where the rate is unknown, as in its test. No wait is bounded under a load that the links cannot carry.
 
 ## Tests
 

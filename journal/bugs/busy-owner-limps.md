@@ -11,7 +11,7 @@ A probe waits in the link's queue behind the rows, for over the 20 ms that a nod
 
 ## Fix
 
-It is open.
+A node that [knows its link's rate](../full-links.md) is no longer called `limping` while that link is full: `TestASoundOwnerThatKnowsItsLinksRateIsNotCalledLimping`. It is open for one that does not.
 
 ## Tried and failed
 
@@ -40,4 +40,4 @@ A delay could be excused if the bytes in flight explain it at the rate that the 
 
 ## Cost
 
-Nothing has been changed.
+A faulty node goes unnoticed while its link is over 60% full.

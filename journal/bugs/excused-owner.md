@@ -60,6 +60,8 @@ Neither change was kept, since there was no time to try it under a cluster-wide 
 
 Nothing further was tried. Later traces of [busy links](busy-links.md#the-second-fix) showed that most long waits there begin with such a move, so a rule that moves sooner would trade this bug for that one.
 
+A range now leaves four such owners in a row [if their links are known to have room](../full-links.md).
+
 ## Attempts to break it
 
 An independent test narrowed the link of a busy range's owner to 0.5 MB/s, and then that of its next owner. The range moved after 2.4 s and 3.9 s, and no read was wrong. With a limit of 0.2 MB/s on each connection instead, the key that it watched kept its owner for the 20 s of each fault, as it did in 4ec3250f.

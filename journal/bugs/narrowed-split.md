@@ -35,7 +35,7 @@ For the second cause, a range that had moved because its flush was too slow was 
 The balancer was then told that the split was owed, so that it acted after 0.5 s. That gained 0.3 s, and 9 runs of 24 with rows of 40 KB still had a wait of over 10 s. Neither change was kept.
 
 A link that narrows as the split begins was tried later, 0.5 to 0.8 s into the surge. The owner's answers then wait for seconds behind its first flush. It may be called unreachable, and the split then starts afresh at the next owner.
-Three runs of 30 had a wait of over 10 s, and the longest was 16.4 s. Having the split go on at once after such a failover too left one run of 30, with 14.6 s. That would only make the wait rarer, and was not kept.
+Three runs of 30 had a wait of over 10 s, and the longest was 16.4 s. Having the split go on at once after such a failover too left one run of 30, with 14.6 s. That only makes the wait rarer, but was [later kept](../full-links.md).
 
 ## Tests
 

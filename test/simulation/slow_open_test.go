@@ -36,7 +36,6 @@ func (c *cluster) fillLog(rows int) partition.Range {
 func (c *cluster) narrowLinks(bytesPerSecond int) {
 	for _, n := range c.nodes {
 		c.network.SetBandwidth(n.addr, bytesPerSecond)
-		n.linkRate.Store(int64(bytesPerSecond))
 	}
 }
 

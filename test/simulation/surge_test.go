@@ -46,7 +46,6 @@ func (c *cluster) longestWaitUnder(fronts []*front, perSecond, bytes int, length
 		})
 	}
 	clients.Wait()
-	c.Logf("longest %.1f", slices.Max(waits).Seconds())
 	return slices.Max(waits)
 }
 

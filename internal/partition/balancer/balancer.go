@@ -43,7 +43,6 @@ type Server struct {
 	Overloaded bool    // It has lately failed to keep up, and so may report less than is asked of it.
 
 	Stolen       float64 // How much more of its time its machine usually loses to its host than the median one does.
-	LinkUse      float64 // The share of its rate that its link carries, for replicas too. It is zero if unknown.
 	Machine      string  // Servers that have the same share their processors and their link.
 	Queueing     bool    // Requests stand in a queue there.
 	Exhausted    bool    // It has no processor time to spare.

@@ -88,7 +88,7 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 		if server.Overloaded {
 			s.crowds[i] = overloadedCost
 		}
-		s.crowds[i] += stolenCost*server.Stolen + server.LinkUse
+		s.crowds[i] += stolenCost * server.Stolen
 	}
 	for i := range snapshot.Ranges {
 		s.weigh(i)

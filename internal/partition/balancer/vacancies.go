@@ -61,7 +61,7 @@ func newVacancies(snapshot Snapshot) *vacancies {
 	// Every server holds replicas of the others' logs. So once many have queues, the rest have no room either.
 	if queueing <= max(2, count/3) {
 		v.free = slices.DeleteFunc(upTo(count), func(s int) bool {
-			return unsettled[s] || v.servers[s].Expecting || v.servers[s].Barred || v.servers[s].Overloaded || v.servers[s].Exhausted || v.servers[s].LinkUse > 0.7
+			return unsettled[s] || v.servers[s].Expecting || v.servers[s].Barred || v.servers[s].Overloaded || v.servers[s].Exhausted
 		})
 	}
 	return v
@@ -83,7 +83,7 @@ func (v *vacancies) addExposure(server int, weight float64) {
 }
 
 func (v *vacancies) exposureAt(server int) float64 {
-	return v.exposure[server] + stolenExposure*v.servers[server].Stolen + 2*ownerExposure*v.servers[server].LinkUse + machineWeight*v.machineExposure.beside(server, v.exposure[server])
+	return v.exposure[server] + stolenExposure*v.servers[server].Stolen + machineWeight*v.machineExposure.beside(server, v.exposure[server])
 }
 
 // harm is how much other work a busy range would delay at a server.

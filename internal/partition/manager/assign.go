@@ -125,9 +125,9 @@ func (m *Manager) finishOpen(r *entry, err error) {
 	if madeBy != nil {
 		madeBy.logIfSlow(r.ID, now)
 	}
-	if owed != nil && r.settled() && !m.settings.BalancerOff {
+	if owed != nil && r.owner != owed.slow && r.settled() && !m.settings.BalancerOff {
 		r.surgeSplitAt = now
-		m.start(owed)
+		m.start(owed.resumedAt(r.owner))
 	}
 	if len(m.settings.Drains) > 0 {
 		m.reconcileSoon() // The next move of a drain need not wait for a tick.

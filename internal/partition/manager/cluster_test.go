@@ -68,6 +68,7 @@ type cluster struct {
 	capacity     func(server string) (requestsPerSecond float64) // If set, the rest of the demand queues.
 	exhausted    string                                          // The server that has no processor time to spare.
 	stolenFrom   string                                          // The machine that loses half of its time.
+	linkUse      float64                                         // Of every server.
 	rowBytes     func(keys.Interval) int64
 	replay       func(openFor time.Duration) (bytes int64) // How far an open has got.
 	logBytes     int64
@@ -352,7 +353,13 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 	go s.sendHeartbeats(ctx, leader)
 	backlog := func() time.Duration { return time.Duration(s.backlog.Load()) }
 	overloaded := func() bool { return backlog() > 0 }
-	go health.NewMonitor(health.Config{Self: s.self, Endpoint: endpoint, Leader: leader, Overloaded: overloaded, Backlog: backlog, Stolen: s.stolen}).Run(ctx)
+	linkUse := func() (use float64) {
+		c.with(func() { use = c.linkUse })
+		return use
+	}
+	go health.NewMonitor(health.Config{
+		Self: s.self, Endpoint: endpoint, Leader: leader, Overloaded: overloaded, Backlog: backlog, Stolen: s.stolen, LinkUse: linkUse,
+	}).Run(ctx)
 }
 
 func (s *server) stolen() (share float64) {

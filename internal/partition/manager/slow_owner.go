@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"strake/internal/health"
@@ -71,20 +69,19 @@ func (r *entry) leavesStrain(now time.Time) bool {
 	return r.owner.strain == health.Starved || r.owner.health != health.FailSlow && r.hasRested(now) && !r.owner.saturation.hasRisen(now)
 }
 
-func on(name string) bool { return strings.Contains(os.Getenv("X"), name) }
-
-// hasFaultyOwner reports whether the owner is fail-slow though its link and its processors have room, so that no load explains it.
-// A link may carry less than its stated rate, so this does not move a range again and again.
+// hasFaultyOwner reports whether the owner is fail-slow though its link and its processors have room, so that the range need not rest.
+// A link may carry less than its stated rate. So no range moves for this again and again.
 func (r *entry) hasFaultyOwner(now time.Time) bool {
 	const maxMoves = 4
 	s := r.owner
-	return on("sick") && s.health == health.FailSlow && s.linkUse.HasRoom() && now.Sub(s.exhaustedAt) >= saturationMemory && r.slowMoves.count < maxMoves
+	hasRoom := s.linkUse.HasRoom() && now.Sub(s.exhaustedAt) >= saturationMemory
+	return s.health == health.FailSlow && hasRoom && r.slowMoves.count < maxMoves
 }
 
 // isSlow reports whether a server is to give up its ranges, though it runs.
 func (s *server) isSlow(c clusterConditions) bool {
 	if s.health != health.FailSlow {
-		return s.saturation.hasFallen(c.now) && !c.manyQueue && c.severalMachines && !(on("stay") && s.linkUse.IsFull())
+		return s.saturation.hasFallen(c.now) && !c.manyQueue && c.severalMachines && !s.linkUse.IsFull()
 	}
 	slowFor := c.now.Sub(s.failSlowSince)
 	if c.full && s.load >= busyLoad { // Any other server would probably be as slow.
@@ -139,14 +136,14 @@ func (p *failoverPolicy) chooseMoves(c clusterConditions) (slow, unrelieved []in
 			continue
 		}
 		rested := r.hasRested(c.now)
-		switch leaves := rested && r.owner.isSlow(c) || r.hasCollapsed(c) || r.hasFaultyOwner(c.now) || c.hasTrustedServer && r.leavesStrain(c.now); {
+		switch leaves := (rested || r.hasFaultyOwner(c.now)) && r.owner.isSlow(c) || r.hasCollapsed(c) || c.hasTrustedServer && r.leavesStrain(c.now); {
 		case leaves && r.busy():
-			if !r.isHurried && (!r.mayFinishSplit(c) || r.hasFaultyOwner(c.now)) {
+			if !r.isHurried && !r.mayFinishSplit(c) {
 				r.interrupt(errors.New(reasonSlow))
 			}
 		case leaves:
 			slow = append(slow, i)
-		case rested && r.settled() && r.queue.Standing >= fallShowsFrom && !(on("stay") && r.owner.linkUse.IsFull()):
+		case rested && r.settled() && r.queue.Standing >= fallShowsFrom && !r.owner.linkUse.IsFull(): // Another link would be as full.
 			unrelieved = append(unrelieved, i)
 		}
 	}
