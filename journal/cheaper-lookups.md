@@ -20,7 +20,7 @@ Half of a seek was the walk through one block. Each of up to 64 rows had its key
 ## What was tried
 
 Changes this small are under what `--switch` resolves, which was ±1.6% in this run. So each side of a switch had a function of its own, and we compared their samples: 152,000 in 15 s, from 36 s into a run at 38,000/s.
-Each side ran for half of the time, so the gain is twice the difference. Commit d5ec029b has all three switches.
+Each side ran for half of the time, so the gain is twice the difference. Commit 3687fa9a has all three switches.
 
 | change | old side | new side | gain | |
 | --- | --- | --- | --- | --- |
