@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"strake/internal/experiment"
 )
+
+var yieldWhenSwamped = experiment.New("swamped")
 
 const (
 	minBudgetBytes, firstBudgetBytes, maxBudgetBytes = minStepBytes / 16, minStepBytes, 4 << 20
@@ -42,6 +46,8 @@ type budget struct {
 	bytes    int64
 	base     time.Duration // Zero until it has been measured.
 	syncedAt time.Time
+
+	ceiling, peak int64
 
 	// Of the present window.
 	began           time.Time
@@ -82,7 +88,19 @@ func (b *budget) review(now time.Time) {
 	if b.sum > 0 {
 		delay = b.sumSquares / b.sum
 	}
+	if experiment.Built && yieldWhenSwamped.On() {
+		if base := b.base.Seconds(); base > 0 && delay > 2*base+0.0015 {
+			b.ceiling = max(min(b.ceiling, b.peak)/2, 16<<10)
+			b.bytes = max(min(b.bytes, b.ceiling), minBudgetBytes)
+		} else {
+			b.ceiling = min(b.ceiling+b.ceiling/4, 8<<20)
+		}
+	} else {
+		b.ceiling = 8 << 20
+	}
+	b.peak = 0
 	switch base := b.base.Seconds(); {
+	case b.ceiling < 1<<20 && delay > base:
 	case delay > 0 && untilPeriodEnds(b.began) <= measuredPause:
 		base = cmp.Or(base, delay)
 		b.base = time.Duration(base * math.Pow(delay/base, baseWeight) * float64(time.Second))

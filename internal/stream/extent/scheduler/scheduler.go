@@ -57,7 +57,7 @@ type Scheduler struct {
 }
 
 // New returns the scheduler for a disk of which nothing is known yet.
-func New() *Scheduler { return &Scheduler{budget: budget{bytes: firstBudgetBytes}} }
+func New() *Scheduler { return &Scheduler{budget: budget{bytes: firstBudgetBytes, ceiling: 8 << 20}} }
 
 // Run does work that moves so many bytes, by calling step for one stretch of them after another. It
 // calls it at least once. If ctx ends while a step is waiting for its turn, Run returns the cause.
@@ -92,7 +92,7 @@ func (s *Scheduler) NoteSync(took time.Duration) {
 func (s *Scheduler) acquire(ctx context.Context, class admission.Class, bytes int64) (work admission.Work, size int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	size = min(bytes, stepBytes(max(s.budget.bytes, guarantees[class])))
+	size = min(bytes, stepBytes(max(s.budget.bytes, s.guarantee(class))))
 	if s.seeks {
 		size = min(bytes, maxStepBytes)
 	}
@@ -136,6 +136,9 @@ func (s *Scheduler) release(work admission.Work, took time.Duration) {
 	s.noteDemand()
 	s.budget.review(time.Now())
 	rest := min(took*time.Duration(work.Cost)/time.Duration(s.budget.bytes)-took, maxRest)
+	if !elastic(work.Class) {
+		rest = min(took*time.Duration(work.Cost)/time.Duration(s.budget.ceiling)-took, maxRest, 7*took)
+	}
 	if work.Class == admission.Repair {
 		s.budget.repairing = true
 		rest = min(rest, longestRepairRest(work.Cost, took))
@@ -143,7 +146,7 @@ func (s *Scheduler) release(work admission.Work, took time.Duration) {
 	if s.seeks {
 		rest = s.restAfterSeeking(work.Class, took)
 	}
-	if !elastic(work.Class) || rest <= 0 {
+	if rest <= 0 {
 		s.count(work, -1)
 		s.grant()
 		return
@@ -163,7 +166,7 @@ func (s *Scheduler) noteDemand() {
 
 func (s *Scheduler) guarantees(work *admission.Work) bool {
 	inFlight := s.inFlight[work.Class]
-	return !elastic(work.Class) && (inFlight == 0 || inFlight+work.Cost <= guarantees[work.Class])
+	return !elastic(work.Class) && (inFlight == 0 || inFlight+work.Cost <= s.guarantee(work.Class))
 }
 
 func (s *Scheduler) admits(work *admission.Work) bool {
@@ -174,6 +177,10 @@ func (s *Scheduler) admits(work *admission.Work) bool {
 		return elastic(work.Class) && s.elastic == 0
 	}
 	return !s.budget.paused(time.Now()) && (s.total+work.Cost <= s.budget.bytes || elastic(work.Class) && s.elastic == 0)
+}
+
+func (s *Scheduler) guarantee(class admission.Class) int64 {
+	return min(guarantees[class], s.budget.ceiling)
 }
 
 func (s *Scheduler) grant() {
@@ -203,6 +210,7 @@ func (s *Scheduler) grant() {
 func (s *Scheduler) count(work admission.Work, sign int64) {
 	s.inFlight[work.Class] += sign * work.Cost
 	s.total += sign * work.Cost
+	s.budget.peak = max(s.budget.peak, s.total)
 	if elastic(work.Class) {
 		s.elastic += sign * work.Cost
 	}
