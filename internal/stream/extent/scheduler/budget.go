@@ -8,7 +8,7 @@ import (
 	"strake/internal/experiment"
 )
 
-var yieldWhenSwamped = experiment.New("swamped")
+var rationed = experiment.New("rationed")
 
 const (
 	minBudgetBytes, firstBudgetBytes, maxBudgetBytes = minStepBytes / 16, minStepBytes, 4 << 20
@@ -46,8 +46,7 @@ type budget struct {
 	bytes    int64
 	base     time.Duration // Zero until it has been measured.
 	syncedAt time.Time
-
-	ceiling, peak int64
+	ration   ration
 
 	// Of the present window.
 	began           time.Time
@@ -70,8 +69,9 @@ func (b *budget) paused(now time.Time) bool {
 	return PauseLeft(now) > 0 && now.Sub(b.syncedAt) < idleAfter
 }
 
-func (b *budget) observe(took time.Duration, now time.Time) {
+func (b *budget) observe(took time.Duration, bytes int64, now time.Time) {
 	b.review(now)
+	b.ration.observe(took, b.base, bytes)
 	b.syncedAt = now
 	b.sum += took.Seconds()
 	b.sumSquares += took.Seconds() * took.Seconds()
@@ -88,20 +88,11 @@ func (b *budget) review(now time.Time) {
 	if b.sum > 0 {
 		delay = b.sumSquares / b.sum
 	}
-	if experiment.Built && yieldWhenSwamped.On() {
-		if base := b.base.Seconds(); base > 0 && delay > 2*base+0.0015 {
-			b.ceiling = max(min(b.ceiling, b.peak)/2, 16<<10)
-			b.bytes = max(min(b.bytes, b.ceiling), minBudgetBytes)
-		} else {
-			b.ceiling = min(b.ceiling+b.ceiling/4, 8<<20)
-		}
-	} else {
-		b.ceiling = 8 << 20
+	if experiment.Built && rationed.On() {
+		b.ration.review(present.Sub(b.began))
 	}
-	b.peak = 0
 	switch base := b.base.Seconds(); {
-	case b.ceiling < 1<<20 && delay > base:
-	case delay > 0 && untilPeriodEnds(b.began) <= measuredPause:
+	case delay > 0 && untilPeriodEnds(b.began) <= measuredPause && (!b.ration.inForce() || b.ration.isLeast):
 		base = cmp.Or(base, delay)
 		b.base = time.Duration(base * math.Pow(delay/base, baseWeight) * float64(time.Second))
 	case delay > 0 && base > 0:

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"strake/internal/admission"
+	"strake/internal/wait"
 )
 
 const (
@@ -57,7 +58,7 @@ type Scheduler struct {
 }
 
 // New returns the scheduler for a disk of which nothing is known yet.
-func New() *Scheduler { return &Scheduler{budget: budget{bytes: firstBudgetBytes, ceiling: 8 << 20}} }
+func New() *Scheduler { return &Scheduler{budget: budget{bytes: firstBudgetBytes}} }
 
 // Run does work that moves so many bytes, by calling step for one stretch of them after another. It
 // calls it at least once. If ctx ends while a step is waiting for its turn, Run returns the cause.
@@ -80,19 +81,42 @@ func (s *Scheduler) Run(ctx context.Context, class admission.Class, bytes int64,
 	}
 }
 
-// NoteSync tells the scheduler how long a write of the journal took.
-func (s *Scheduler) NoteSync(took time.Duration) {
+// Write is Run for work that writes its bytes, and so keeps to the ration if there is one. It then counts as
+// a long transfer at best, so that it is not in the way of clients' reads while it waits.
+func (s *Scheduler) Write(ctx context.Context, class admission.Class, bytes int64, step func(from, to int64) error) error {
+	s.mu.Lock()
+	if s.budget.ration.inForce() {
+		class = max(class, admission.Bulk)
+	}
+	s.mu.Unlock()
+	return s.Run(ctx, class, bytes, func(from, to int64) error {
+		s.mu.Lock()
+		pause := s.budget.ration.take(to-from, time.Now())
+		if s.budget.ration.inForce() && class > admission.Bulk { // Its class has no other step meanwhile, so clients get nearly all.
+			pause += window
+		}
+		s.waited[class] += pause
+		s.mu.Unlock()
+		if pause > 0 && wait.Sleep(ctx, pause) != nil {
+			return context.Cause(ctx)
+		}
+		return step(from, to)
+	})
+}
+
+// NoteSync tells the scheduler how long a write of so many bytes to the journal took.
+func (s *Scheduler) NoteSync(took time.Duration, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteDemand()
-	s.budget.observe(took, time.Now())
+	s.budget.observe(took, bytes, time.Now())
 }
 
 // acquire waits for a turn, and says how many of the bytes it is good for.
 func (s *Scheduler) acquire(ctx context.Context, class admission.Class, bytes int64) (work admission.Work, size int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	size = min(bytes, stepBytes(max(s.budget.bytes, s.guarantee(class))))
+	size = min(bytes, stepBytes(max(s.budget.bytes, guarantees[class])))
 	if s.seeks {
 		size = min(bytes, maxStepBytes)
 	}
@@ -136,9 +160,6 @@ func (s *Scheduler) release(work admission.Work, took time.Duration) {
 	s.noteDemand()
 	s.budget.review(time.Now())
 	rest := min(took*time.Duration(work.Cost)/time.Duration(s.budget.bytes)-took, maxRest)
-	if !elastic(work.Class) {
-		rest = min(took*time.Duration(work.Cost)/time.Duration(s.budget.ceiling)-took, maxRest, 7*took)
-	}
 	if work.Class == admission.Repair {
 		s.budget.repairing = true
 		rest = min(rest, longestRepairRest(work.Cost, took))
@@ -146,7 +167,7 @@ func (s *Scheduler) release(work admission.Work, took time.Duration) {
 	if s.seeks {
 		rest = s.restAfterSeeking(work.Class, took)
 	}
-	if rest <= 0 {
+	if !elastic(work.Class) || rest <= 0 {
 		s.count(work, -1)
 		s.grant()
 		return
@@ -166,7 +187,7 @@ func (s *Scheduler) noteDemand() {
 
 func (s *Scheduler) guarantees(work *admission.Work) bool {
 	inFlight := s.inFlight[work.Class]
-	return !elastic(work.Class) && (inFlight == 0 || inFlight+work.Cost <= s.guarantee(work.Class))
+	return !elastic(work.Class) && (inFlight == 0 || inFlight+work.Cost <= guarantees[work.Class])
 }
 
 func (s *Scheduler) admits(work *admission.Work) bool {
@@ -177,10 +198,6 @@ func (s *Scheduler) admits(work *admission.Work) bool {
 		return elastic(work.Class) && s.elastic == 0
 	}
 	return !s.budget.paused(time.Now()) && (s.total+work.Cost <= s.budget.bytes || elastic(work.Class) && s.elastic == 0)
-}
-
-func (s *Scheduler) guarantee(class admission.Class) int64 {
-	return min(guarantees[class], s.budget.ceiling)
 }
 
 func (s *Scheduler) grant() {
@@ -210,7 +227,6 @@ func (s *Scheduler) grant() {
 func (s *Scheduler) count(work admission.Work, sign int64) {
 	s.inFlight[work.Class] += sign * work.Cost
 	s.total += sign * work.Cost
-	s.budget.peak = max(s.budget.peak, s.total)
 	if elastic(work.Class) {
 		s.elastic += sign * work.Cost
 	}
