@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/compress"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/stamps"
@@ -34,7 +35,8 @@ type Log struct {
 
 	// Only the task that sends rounds touches these.
 	recycled []byte // The memory that filling will use next.
-	watched  bool   // It is in rounds.watched.
+	packer   compress.Series
+	watched  bool // It is in rounds.watched.
 
 	mu         wait.SpinMutex
 	onDurable  func(through uint64)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/compress"
 	"strake/internal/stream"
 	"strake/internal/wire"
@@ -23,6 +24,8 @@ const (
 	// batchTargetBytes is where a batch is cut; its last record may take it further.
 	batchTargetBytes = 512 << 10
 )
+
+var keptCode = experiment.New("kept-code")
 
 // batch is records as blocks.
 type batch struct {
@@ -57,7 +60,7 @@ func (l *Log) takeLocked(head, body []byte) uint64 {
 	l.filling = wire.AppendUint(l.filling, uint64(len(head)+len(body)))
 	l.filling = append(append(l.filling, head...), body...)
 	if len(l.filling) >= batchTargetBytes {
-		l.batches, l.filling = append(l.batches, &batch{first: firstOf(l.filling), last: l.last, blocks: encodeBatch(l.filling, nil)}), nil
+		l.batches, l.filling = append(l.batches, &batch{first: firstOf(l.filling), last: l.last, blocks: asBlocks(l.filling)}), nil
 	}
 	return l.last
 }
@@ -76,14 +79,20 @@ func (l *Log) cut(scratch []byte) {
 	l.batches, l.filling, l.recycled = append(l.batches, b), l.recycled, nil
 	l.mu.Unlock()
 
-	b.blocks = encodeBatch(records, scratch)
+	b.blocks = l.encodeBatch(records, scratch)
 	if cap(records) <= batchTargetBytes {
 		l.recycled = records[:0]
 	}
 }
 
 // encodeBatch returns a batch's blocks.
-func encodeBatch(records, scratch []byte) []byte {
+func (l *Log) encodeBatch(records, scratch []byte) []byte {
+	if experiment.Built && keptCode.On() && 500 <= len(records) && len(records) <= maxCompressedBytes {
+		if compressed, ok := l.packer.Append(append(scratch[:0], compressedFormat), records); ok {
+			records = compressed
+		}
+		return asBlocks(records)
+	}
 	if minCompressedBytes <= len(records) && len(records) <= maxCompressedBytes {
 		if compressed, ok := compress.Append(append(scratch[:0], compressedFormat), records); ok {
 			records = compressed

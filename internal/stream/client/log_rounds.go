@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -19,7 +20,13 @@ const (
 	// A round with this much gains too little from more to be worth holding up. One with
 	// fewer logs has load that cannot be spread, whose server needs its groups deep.
 	ampleRecords, ampleLogs = 20, 3
+
+	// While appends take slowAppends or more, a round holds up the next for 1/slowWaitDivisor of that time, however ample it is, up to maxSlowWait.
+	// Disks are then short of time, and longer batches pack into fewer bytes. See journal/swamped-disks.md.
+	slowAppends, slowWaitDivisor, maxSlowWait = 4 * time.Millisecond, 4, 5 * time.Millisecond
 )
+
+var patientRounds = experiment.New("patient-rounds")
 
 // rounds is the group commit of all a client's logs together. While one round
 // is being synced the next gathers. It then leaves at the end of a pass, in
@@ -88,7 +95,7 @@ func (c *Client) advanceRounds(now time.Time) {
 	if !rs.running.Load() {
 		return
 	}
-	if logs := rs.takeIfDue(now); len(logs) > 0 {
+	if logs := rs.takeIfDue(now, time.Duration(c.appendTime.usual.Load())); len(logs) > 0 {
 		rs.latest, rs.sentAt = c.sendRound(logs), now
 		clear(logs)
 		rs.spare = logs[:0]
@@ -99,14 +106,17 @@ func (c *Client) advanceRounds(now time.Time) {
 }
 
 // takeIfDue returns the logs that wait for a round, unless the latest round is to hold them up.
-func (rs *rounds) takeIfDue(now time.Time) (logs []*Log) {
+func (rs *rounds) takeIfDue(now time.Time, appendTime time.Duration) (logs []*Log) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if len(rs.waiting) == 0 {
 		return nil
 	}
-	ample := rs.records.Load() >= ampleRecords && len(rs.waiting) >= ampleLogs
-	if due := rs.sentAt.Add(maxRoundWait); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
+	longest, ample := maxRoundWait, rs.records.Load() >= ampleRecords && len(rs.waiting) >= ampleLogs
+	if experiment.Built && patientRounds.On() && appendTime >= slowAppends {
+		longest, ample = min(appendTime/slowWaitDivisor, maxSlowWait), false
+	}
+	if due := rs.sentAt.Add(longest); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
 		rs.task.WakeBy(due)
 		return nil
 	}

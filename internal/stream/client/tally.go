@@ -28,7 +28,7 @@ const (
 type responseTime struct {
 	mu              sync.Mutex
 	mean, deviation time.Duration
-	bound           atomic.Int64
+	usual, bound    atomic.Int64
 }
 
 func (r *responseTime) note(took time.Duration) {
@@ -37,6 +37,7 @@ func (r *responseTime) note(took time.Duration) {
 	defer r.mu.Unlock()
 	r.deviation += ((took - r.mean).Abs() - r.deviation) / deviationGain
 	r.mean += (took - r.mean) / meanGain
+	r.usual.Store(int64(r.mean))
 	r.bound.Store(int64(r.mean + deviations*r.deviation))
 }
 
