@@ -20,7 +20,7 @@ Half of a seek was the walk through one block. Each of up to 64 rows had its key
 ## What was tried
 
 Changes this small are under what `--switch` resolves, which was ±1.6% in this run. So each side of a switch had a function of its own, and we compared their samples: 152,000 in 15 s, from 36 s into a run at 38,000/s.
-Each side ran for half of the time, so the gain is twice the difference. Commit 3687fa9a has all three switches.
+Each side ran for half of the time, so the gain is twice the difference. Commit d5ec029b has all three switches.
 
 | change | old side | new side | gain | |
 | --- | --- | --- | --- | --- |
@@ -31,7 +31,7 @@ Each side ran for half of the time, so the gain is twice the difference. Commit 
 **We expected the filters to gain 0.6%,** which is what their misses cost. But finding a run's section is itself a chain of misses, and had to be done twice. It is also done for old runs that a hit would have spared.
 
 **A kept code** makes it affordable to pack batches from 600 bytes, and not only from 2 KiB. That saved about 4% of the journal's bytes, in single runs whose batches differed in size, and spent the gain above.
-It was 75 lines and 3 KiB for each log, for 2% of all bytes written.
+It was 75 lines and 3 KiB for each log, for 2% of all bytes written. It [lost a second time](swamped-disks.md#fewer-bytes), on 32 cores.
 
 ## What is left
 

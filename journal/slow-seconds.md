@@ -2,6 +2,8 @@
 
 **The main job's slowest 1% no longer comes from background work. It is the ordinary wait of a request, so a journal's write now starts sooner.**
 
+That held for runs of half a minute. In longer ones at higher rates, the tail is [the seconds in which the disk falls behind](swamped-disks.md).
+
 ## The problem
 
 At 38e9842 the tail of `depots` was made of episodes. We expected flushes, compactions, new segments and garbage collections to make it still, and printed them beside each second's p99.

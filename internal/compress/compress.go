@@ -46,50 +46,33 @@ type workshop struct {
 }
 
 var (
-	compressors   = sync.Pool{New: func() any { return &workshop{huffman: new(huff0.Scratch)} }}
+	compressors   = sync.Pool{New: func() any { return &workshop{huffman: &huff0.Scratch{Reuse: huff0.ReusePolicyNone}} }}
 	decompressors = sync.Pool{New: func() any { return &workshop{huffman: new(huff0.Scratch)} }}
 )
 
 // Append appends plain to dst in packed form, or reports false if that would be no shorter.
-func Append(dst, plain []byte) ([]byte, bool) { return pack(dst, plain, nil) }
-
-// pack builds a code for the piece alone if shared is nil.
-func pack(dst, plain []byte, shared *sharedCode) ([]byte, bool) {
+func Append(dst, plain []byte) ([]byte, bool) {
 	if len(plain) > MaxBytes {
 		return dst, false
 	}
 	w := compressors.Get().(*workshop)
 	defer compressors.Put(w)
-	gains := func(from []byte, to int) bool { return to < len(from)-len(from)/leastGainDivisor }
+	gains := func(from, to []byte) bool { return len(to) < len(from)-len(from)/leastGainDivisor }
 
 	steps, compressed := byte(0), plain
 	w.between = s2.Encode(w.between[:cap(w.between)], plain)
-	if gains(plain, len(w.between)) {
+	if gains(plain, w.between) {
 		steps, compressed = stepS2, w.between
 	}
 	betweenBytes := len(compressed)
-	header, coded, err := w.code(compressed, shared)
-	if err == nil && gains(compressed, len(header)+len(coded)) {
+	if coded, _, err := huff0.Compress4X(compressed, w.huffman); err == nil && gains(compressed, coded) {
 		steps, compressed = steps|stepHuffman, coded
-	} else {
-		header = nil
 	}
 	out := wire.AppendUint(wire.AppendUint(append(dst, steps), uint64(len(plain))), uint64(betweenBytes))
-	out = append(out, header...)
 	if len(out)-len(dst)+len(compressed) >= len(plain) {
 		return dst, false
 	}
 	return append(out, compressed...), true
-}
-
-// code applies Huffman's method. The result is header and then coded.
-func (w *workshop) code(piece []byte, shared *sharedCode) (header, coded []byte, err error) {
-	if shared != nil {
-		return shared.apply(w, piece)
-	}
-	w.huffman.Reuse = huff0.ReusePolicyNone
-	coded, _, err = huff0.Compress4X(piece, w.huffman)
-	return nil, coded, err
 }
 
 // Decompress appends to dst what was packed.

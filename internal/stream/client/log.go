@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/compress"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/stamps"
@@ -35,8 +34,7 @@ type Log struct {
 
 	// Only the task that sends rounds touches these.
 	recycled []byte // The memory that filling will use next.
-	packer   compress.Series
-	watched  bool // It is in rounds.watched.
+	watched  bool   // It is in rounds.watched.
 
 	mu         wait.SpinMutex
 	onDurable  func(through uint64)

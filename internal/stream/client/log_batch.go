@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/compress"
 	"strake/internal/stream"
 	"strake/internal/wire"
@@ -24,8 +23,6 @@ const (
 	// batchTargetBytes is where a batch is cut; its last record may take it further.
 	batchTargetBytes = 512 << 10
 )
-
-var keptCode = experiment.New("kept-code")
 
 // batch is records as blocks.
 type batch struct {
@@ -60,7 +57,7 @@ func (l *Log) takeLocked(head, body []byte) uint64 {
 	l.filling = wire.AppendUint(l.filling, uint64(len(head)+len(body)))
 	l.filling = append(append(l.filling, head...), body...)
 	if len(l.filling) >= batchTargetBytes {
-		l.batches, l.filling = append(l.batches, &batch{first: firstOf(l.filling), last: l.last, blocks: asBlocks(l.filling)}), nil
+		l.batches, l.filling = append(l.batches, &batch{first: firstOf(l.filling), last: l.last, blocks: encodeBatch(l.filling, nil)}), nil
 	}
 	return l.last
 }
@@ -79,20 +76,14 @@ func (l *Log) cut(scratch []byte) {
 	l.batches, l.filling, l.recycled = append(l.batches, b), l.recycled, nil
 	l.mu.Unlock()
 
-	b.blocks = l.encodeBatch(records, scratch)
+	b.blocks = encodeBatch(records, scratch)
 	if cap(records) <= batchTargetBytes {
 		l.recycled = records[:0]
 	}
 }
 
 // encodeBatch returns a batch's blocks.
-func (l *Log) encodeBatch(records, scratch []byte) []byte {
-	if experiment.Built && keptCode.On() && 500 <= len(records) && len(records) <= maxCompressedBytes {
-		if compressed, ok := l.packer.Append(append(scratch[:0], compressedFormat), records); ok {
-			records = compressed
-		}
-		return asBlocks(records)
-	}
+func encodeBatch(records, scratch []byte) []byte {
 	if minCompressedBytes <= len(records) && len(records) <= maxCompressedBytes {
 		if compressed, ok := compress.Append(append(scratch[:0], compressedFormat), records); ok {
 			records = compressed

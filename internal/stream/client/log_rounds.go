@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -25,8 +24,6 @@ const (
 	// Disks are then short of time, and longer batches pack into fewer bytes. See journal/swamped-disks.md.
 	slowAppends, slowWaitDivisor, maxSlowWait = 4 * time.Millisecond, 4, 5 * time.Millisecond
 )
-
-var patientRounds = experiment.New("patient-rounds")
 
 // rounds is the group commit of all a client's logs together. While one round
 // is being synced the next gathers. It then leaves at the end of a pass, in
@@ -113,7 +110,7 @@ func (rs *rounds) takeIfDue(now time.Time, appendTime time.Duration) (logs []*Lo
 		return nil
 	}
 	longest, ample := maxRoundWait, rs.records.Load() >= ampleRecords && len(rs.waiting) >= ampleLogs
-	if experiment.Built && patientRounds.On() && appendTime >= slowAppends {
+	if appendTime >= slowAppends {
 		longest, ample = min(appendTime/slowWaitDivisor, maxSlowWait), false
 	}
 	if due := rs.sentAt.Add(longest); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {

@@ -31,3 +31,28 @@ func TestARoundHoldsUpTheNextOnlyBriefly(t *testing.T) {
 		c.awaitAll()
 	})
 }
+
+func TestRoundsAreFewerWhileEveryDiskIsSlowAndNoLonger(t *testing.T) {
+	withCrowd(t, 1, ampleLogs, func(c *crowd) {
+		client := c.clients[0]
+		roundsIn100ms := func(latency time.Duration) (rounds int64) {
+			for _, node := range c.nodes {
+				node.disk.SetLatency(latency)
+			}
+			for range 2 { // The client learns in the first.
+				before := client.counters.logAppends.Load()
+				for range 200 {
+					c.appendToAll(ampleRecords, 10)
+					time.Sleep(500 * time.Microsecond)
+				}
+				rounds = (client.counters.logAppends.Load() - before) / ampleLogs
+			}
+			c.awaitAll()
+			return rounds
+		}
+		// An append waits for between one sync and two.
+		if slow, quick := roundsIn100ms(8*time.Millisecond), roundsIn100ms(syncLatency); slow < 20 || slow > 50 || quick < 190 {
+			c.Errorf("%d rounds left while syncs were slow, and %d afterwards", slow, quick)
+		}
+	})
+}

@@ -65,7 +65,7 @@ func (o *replicaIO) write(ctx context.Context, how access, f *file, offset int64
 	for _, part := range parts {
 		size += int64(len(part))
 	}
-	err := o.scheduler.Write(ctx, how.class, size, func(from, to int64) error {
+	err := o.scheduler.Run(ctx, how.class, size, func(from, to int64) error {
 		syncs := sync && to == size
 		return o.files.write(f, syncs, func(handle disk.File) error {
 			err := writeStretch(handle, how.caching != throughCache, offset, parts, from, to)

@@ -234,7 +234,7 @@ func (w *journalWriter) conclude(err error) {
 func (w *journalWriter) succeed(g *groupCommit) {
 	start, gathered := w.journal.Finish(w.write), w.gathered
 	took := time.Since(w.began)
-	w.scheduler.NoteSync(took, start.Size)
+	w.scheduler.NoteSync(took)
 	w.table.mu.Lock()
 	w.syncsByTime[traffic.LatencyBucket(took)]++
 	w.syncTime += took

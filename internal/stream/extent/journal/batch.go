@@ -29,7 +29,7 @@ const (
 	recordHeaderBytes                                      = 29
 
 	minBufferBytes = 16 << 10
-	maxKeptBytes   = 1 << 20 // A larger buffer is let go after use.
+	maxKeptBytes   = 1 << 20 // A larger buffer is let go once a batch has used little of it.
 )
 
 var (
@@ -66,10 +66,10 @@ func (b *Batch) Len() int { return len(b.buffer) }
 
 // Reset empties the batch.
 func (b *Batch) Reset() {
-	b.buffer = b.buffer[:0]
-	if cap(b.buffer) > maxKeptBytes {
+	if cap(b.buffer) > max(maxKeptBytes, 4*len(b.buffer)) {
 		b.buffer = nil
 	}
+	b.buffer = b.buffer[:0]
 }
 
 func (b *Batch) reserve(more int) {

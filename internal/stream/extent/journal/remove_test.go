@@ -203,7 +203,7 @@ func timeBatches(j *Journal, paced *scheduler.Scheduler, done <-chan struct{}) (
 		began := time.Now()
 		must.Get(writeBatch(j, &batch))
 		took = append(took, time.Since(began))
-		paced.NoteSync(took[len(took)-1], disk.PageBytes)
+		paced.NoteSync(took[len(took)-1])
 		select {
 		case <-done:
 			return took

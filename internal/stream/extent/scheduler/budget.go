@@ -4,11 +4,7 @@ import (
 	"cmp"
 	"math"
 	"time"
-
-	"strake/internal/experiment"
 )
-
-var rationed = experiment.New("rationed")
 
 const (
 	minBudgetBytes, firstBudgetBytes, maxBudgetBytes = minStepBytes / 16, minStepBytes, 4 << 20
@@ -46,7 +42,6 @@ type budget struct {
 	bytes    int64
 	base     time.Duration // Zero until it has been measured.
 	syncedAt time.Time
-	ration   ration
 
 	// Of the present window.
 	began           time.Time
@@ -69,9 +64,8 @@ func (b *budget) paused(now time.Time) bool {
 	return PauseLeft(now) > 0 && now.Sub(b.syncedAt) < idleAfter
 }
 
-func (b *budget) observe(took time.Duration, bytes int64, now time.Time) {
+func (b *budget) observe(took time.Duration, now time.Time) {
 	b.review(now)
-	b.ration.observe(took, b.base, bytes)
 	b.syncedAt = now
 	b.sum += took.Seconds()
 	b.sumSquares += took.Seconds() * took.Seconds()
@@ -88,11 +82,8 @@ func (b *budget) review(now time.Time) {
 	if b.sum > 0 {
 		delay = b.sumSquares / b.sum
 	}
-	if experiment.Built && rationed.On() {
-		b.ration.review(present.Sub(b.began))
-	}
 	switch base := b.base.Seconds(); {
-	case delay > 0 && untilPeriodEnds(b.began) <= measuredPause && (!b.ration.inForce() || b.ration.isLeast):
+	case delay > 0 && untilPeriodEnds(b.began) <= measuredPause:
 		base = cmp.Or(base, delay)
 		b.base = time.Duration(base * math.Pow(delay/base, baseWeight) * float64(time.Second))
 	case delay > 0 && base > 0:

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"strake/internal/admission"
-	"strake/internal/wait"
 )
 
 const (
@@ -81,35 +80,12 @@ func (s *Scheduler) Run(ctx context.Context, class admission.Class, bytes int64,
 	}
 }
 
-// Write is Run for work that writes its bytes, and so keeps to the ration if there is one. It then counts as
-// a long transfer at best, so that it is not in the way of clients' reads while it waits.
-func (s *Scheduler) Write(ctx context.Context, class admission.Class, bytes int64, step func(from, to int64) error) error {
-	s.mu.Lock()
-	if s.budget.ration.inForce() {
-		class = max(class, admission.Bulk)
-	}
-	s.mu.Unlock()
-	return s.Run(ctx, class, bytes, func(from, to int64) error {
-		s.mu.Lock()
-		pause := s.budget.ration.take(to-from, time.Now())
-		if s.budget.ration.inForce() && class > admission.Bulk { // Its class has no other step meanwhile, so clients get nearly all.
-			pause += window
-		}
-		s.waited[class] += pause
-		s.mu.Unlock()
-		if pause > 0 && wait.Sleep(ctx, pause) != nil {
-			return context.Cause(ctx)
-		}
-		return step(from, to)
-	})
-}
-
-// NoteSync tells the scheduler how long a write of so many bytes to the journal took.
-func (s *Scheduler) NoteSync(took time.Duration, bytes int64) {
+// NoteSync tells the scheduler how long a write of the journal took.
+func (s *Scheduler) NoteSync(took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteDemand()
-	s.budget.observe(took, bytes, time.Now())
+	s.budget.observe(took, time.Now())
 }
 
 // acquire waits for a turn, and says how many of the bytes it is good for.

@@ -56,7 +56,7 @@ func (sc scene) play(t *testing.T) (p99 time.Duration, shares [admission.Classes
 				for ctx.Err() == nil && !sc.idleJournals {
 					began := time.Now()
 					d.transfer(8 << 10)
-					if s.NoteSync(time.Since(began), 8<<10); counting.Load() {
+					if s.NoteSync(time.Since(began)); counting.Load() {
 						syncs[node] = append(syncs[node], time.Since(began))
 					}
 					time.Sleep(4 * time.Millisecond)
@@ -133,7 +133,7 @@ func TestOnlyARepairMaySlowSyncsByHalf(t *testing.T) {
 			if PauseLeft(now) > 0 {
 				took = time.Millisecond
 			}
-			b.observe(took, 0, now)
+			b.observe(took, now)
 			b.wanted, b.repairing = true, repairing
 		}
 		if b.bytes != want {
