@@ -573,6 +573,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [restore-pays-for-each-name](restore-pays-for-each-name.md) | A restore read its backup again, and made a durable write, for each table and container. | fixed |
 | [moves-leave-tiny-extents](moves-leave-tiny-extents.md) | Each move of a range left a tiny extent, which nothing ever joined with others. | fixed |
 | [large-blob-refused](large-blob-refused.md) | A block blob ended at about 800 GiB, or 87 GiB beside a crowd, and only its commit said so. | fixed |
+| [dashboard-hides-and-misleads](dashboard-hides-and-misleads.md) | The dashboard led to no large idle container, and several of its figures were wrong. | fixed |
 | [sync-time-has-fractions](sync-time-has-fractions.md) | A blob that the secondary lacked could seem older than the Last Sync Time that a command gave. | fixed |
 | [feed-repeats-change](feed-repeats-change.md) | The change feed had a change twice after a failure of over an hour, or after a restore. | fixed |
 | [starved-by-deletes](starved-by-deletes.md) | A stream of deletes of one container made writes to another fail with 503. | fixed |

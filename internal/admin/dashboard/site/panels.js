@@ -15,13 +15,14 @@ const keyText = (key) => element("code", { title: key, ...(key.length > maxKeyCh
 
 export function showFigures(overview, traffic) {
   const nodes = inService(overview);
+  const unready = nodes.filter((n) => n.state === "unready").length; // A new leader may not have checked them yet.
   const backup = overview.last_backup;
   const figures = [
     ["Requests a second", traffic && whole(totalRate(traffic)), traffic && `${bytes(traffic.bytes_per_second)}/s`],
     ["Slowest 1%", traffic?.p99 && millis(traffic.p99), traffic?.p50 && `median ${millis(traffic.p50)}`],
     ["Errors a second", traffic && rate(traffic.errors_per_second), traffic?.errors_per_second ? `${rate(traffic.busy_per_second)} turned away` : "5xx"],
     ["Denied a second", traffic && rate(traffic.denied_per_second ?? 0), "401 or 403"],
-    ["Nodes up", whole(nodes.filter((n) => n.state === "up").length), `of ${whole(nodes.length)}`],
+    ["Nodes up", whole(nodes.filter((n) => n.state === "up").length), `of ${whole(nodes.length)}${unready ? `; ${whole(unready)} more answer` : ""}`],
     ["Ranges", whole(overview.ranges), overview.balancing ? "balancer on" : "balancer off"],
     ["Room for data", bytes(overview.space.room_bytes), `${bytes(overview.space.used_bytes)} of disk in use`],
     ["Last good backup", backup ? duration(Math.max(0, overview.time - Date.parse(backup.began)) / 1000) : "None", backup ? "ago" : "on record"],
