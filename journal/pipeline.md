@@ -144,10 +144,9 @@ These have since been tried, and gained little: [one loop for rejected commands,
 
 **The log and the slowest requests**
 
-1. Shorten a write, whose median is mostly two group commits in a row and the round trip for clocks. `Log.Proof` also asks the local extent node for its stamp by a call, on every read, where a load would do.
+1. Cure [the seconds in which the disk falls behind](swamped-disks.md), which are most of the tail. That entry also explains the retries on 32 cores.
 2. Let small blobs share syncs across ranges, and keep documents on the loops. They are 10 to 13% of the time of `depots`.
-3. Remove the round trip for clocks only if the model passes with restarts, old disks and hedges. Dropping it once caused [overdue-write](bugs/overdue-write.md).
-4. Find the cause of the retries on 32 cores, and of the slowest seconds.
+3. Shorten a write, whose median is mostly two group commits in a row and the round trip for clocks. Remove the round trip only if the model passes with restarts, old disks and hedges. Dropping it once caused [overdue-write](bugs/overdue-write.md).
 
 ## Tests
 

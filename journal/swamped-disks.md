@@ -63,11 +63,11 @@ The *emulation* below delays all writes of three nodes as if they shared a disk 
 | | where | row writes: median and p99 in an episode, ms | puts' p99, ms | p99 of all |
 | --- | --- | --- | --- | --- |
 | nothing | emulation, with pauses of 8 ms | 36 to 63; 52 to 85 | 1,409 | 78 |
-| a *ceiling* on bytes in flight, halved when syncs are slow (CEILING) | the same | **2 to 3; 12 to 22** | 2,753, and 263 refusals | **23** |
+| a *ceiling* on bytes in flight, halved when syncs are slow (58d61527) | the same | **2 to 3; 12 to 22** | 2,753, and 263 refusals | **23** |
 | nothing | 32 cores, 100,000/s, 4% stolen | 16 to 35; 31 to 198 | | 2,949 |
 | the ceiling | the same, 3% stolen | 10 to 18; 35 to 68 | 6,423 | 868 |
 | nothing | emulation, smooth | 32 to 43; 44 to 68 | 836 | **64** |
-| a *ration* of bytes a second, cut when the median sync is slow (RATION) | the same | 6 to 8; 12 to 22 | 4,456, and 1,986 refusals | 107 |
+| a *ration* of bytes a second, cut when the median sync is slow (73ad0614) | the same | 6 to 8; 12 to 22 | 4,456, and 1,986 refusals | 107 |
 | nothing | 32 cores, 105,000/s | 16 to 30; 42 to 171 | 160 | **111** |
 | the ration | the same | 7 to 32; 18 to 74 | 3,932 | 129 |
 
@@ -82,7 +82,7 @@ A request logs about 550 bytes, of which 420 are its rows and messages. Packing 
 - **Patient rounds.** While appends take 4 ms or more, a round holds up the next for a quarter of that time, or until it has been answered. The replicas' journals would have gathered those appends anyway.
 - **A kept code.** A log [keeps its Huffman code](cheaper-lookups.md) from batch to batch, and packs them from 500 bytes.
 
-Commit PATIENT has both as switches. The 32-core figures are from three saturated runs, each switched for 40 s, and the others from one run of 30 s each. Intervals are of 95%.
+Commit 40cc9a46 has both as switches. The 32-core figures are from three saturated runs, each switched for 40 s, and the others from one run of 30 s each. Intervals are of 95%.
 
 | | neither | patient rounds | a kept code | both |
 | --- | --- | --- | --- | --- |
