@@ -34,7 +34,8 @@ The main job is judged by its waits, and at saturation, where the time is needed
 ## What was kept
 
 **A socket's reader spins for its writer.** One loop's read and another's write on the same socket met 740 times a second at 42,000/s. The kernel puts the second to sleep, and on a busy machine it then wakes on a core that is taken.
-The lock that already kept `Close` from freeing the descriptor is now exclusive, and spins. Those sleeps are gone, and none took their place. The other way was to have the second task return and be woken again, which would make it wait for the next pass.
+The lock that already kept `Close` from freeing the descriptor is now exclusive, and spins. Those sleeps are gone, and none took their place. A switch on three nodes of three cores showed no change in the time a request: −1.2% ±2.5 for one queue, +2.6% ±4.7 for blobs of 1 MB, and +0.3% ±1.7 for `depots` at 40,000/s. It was not measured on 32 cores, where a sleep costs most.
+The other way was to have the second task return and be woken again, which would make it wait for the next pass.
 
 **A command whose request and reply are both known to be short takes the data lane,** though its kind may be long. A read of a blob that the owner only locates then shares the writes of its stamps. Gets of 64 KiB became 3.0% ±2.3 cheaper, and `depots` did not change (−0.1% ±1.1), both on three nodes of three cores.
 

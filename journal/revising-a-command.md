@@ -48,7 +48,11 @@ All these changes together ran by turns with 83ce9d0d, under one generator, for 
 | one queue | 54, 55, 64; 3.67, 3.65, 3.69 | 59, 66, 68; 3.47, 3.66, 3.59 |
 | `depots` at 2,000/s | 642, 722, 697; 7.43, 7.49, 7.63 | 710, 700, 711; 8.36, 7.86, 7.80 |
 
-The median at 2,000/s was 0.8 to 0.9 ms in both. A light tenant beside a heavy one was not timed.
+The median at 2,000/s was 0.8 to 0.9 ms in both.
+
+One queue was slower in all three pairs, so we then ran both clusters at the same time on six busy cores. One queue cost 145, 145 and 147 µs before, and 143, 143 and 148 after.
+**At 2,000/s a request was 2% dearer in each of three such pairs:** 633, 635 and 624 µs against 643, 650 and 638. Three more runs, on a machine that was busier still, differed by a tenth either way, and we did not find the cause.
+A light tenant beside a heavy one was not timed.
 
 ## Why there is no large step
 
