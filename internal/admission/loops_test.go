@@ -53,3 +53,19 @@ func TestNoRoundIsHandedOutWhileTheLoopsHaveABacklogOfCommands(t *testing.T) {
 		t.Errorf("the next round was due after %d commands of %d", n, len(commands))
 	}
 }
+
+// The dispatcher alone gives too few rounds for a large node, whose backlog would then never drain.
+func TestLoopsThatUseEveryProcessorStillHandOutRounds(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	c, waiter := New(), &verdict{decided: make(chan error, 1)}
+	c.Follow(loop.New())
+	c.dispatching.Store(true) // So none is started.
+	c.Submit(Work{Class: Request, Tenant: "acme", Cost: int64(time.Millisecond)}, waiter)
+	for tries := 0; len(waiter.decided) == 0; tries++ { // Some goroutine of the runtime's may be waiting just then.
+		if tries == 5000 {
+			t.Fatal("the loops have handed out no round")
+		}
+		c.follower.Load().feeder.Wake()
+		time.Sleep(time.Millisecond)
+	}
+}

@@ -118,8 +118,8 @@ func (m mutation) ownTests() []string {
 	if own[0] == "./internal/stream/extent" { // What a replica promises its writer is tested where there is a writer.
 		own = append(own, "./internal/stream/client")
 	}
-	if parent := path.Dir(own[0]); parent == "./internal/partition/server" { // A range's parts are tested in a range.
-		own = append(own, parent)
+	if server := "./internal/partition/server"; strings.HasPrefix(own[0], server+"/") { // A range's parts are tested in a range.
+		own = append(own, server)
 	}
 	if m.rule == 12 { // Revocation spans the object commands and the front-end, and is tested where they meet.
 		own = append(own, "./internal/frontend", "./internal/frontend/auth")
