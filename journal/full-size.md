@@ -255,6 +255,11 @@ These ran the whole timetable with the large run's load on each machine: three n
 - **Sick generators are now the likeliest reason not to pass.** Of the sixteen machines with nodes that lost under 10% in the first phase, one lost over 25% in a later one. Of the other seventeen, six did in some phase. So the large run should have about as many spares as generators, and may still be void.
 - The surge here is 9,000 requests/s, and at full size it is 60,000. These runs say little about that.
 
+The balancer was then changed to send a strained server's ranges to one other, and to gather more slowly. That had met only models, so the question for ten machines was whether it keeps the load gathered, and harms nothing.
+
+**That run, of dacd5de5, was called a pass, and should not have been.** Its p99 was 43, 38, 53 and 43 ms by phase against the reference program's 65, its gap 1.2 s, and its generator sound. But the lost rack's one machine had been strained throughout, so it had no range and 32 MiB a node, and its loss tested nothing.
+The judge now calls such a run void. Nor did the load stay gathered: it began on four owners, and 23 served over 100 requests/s in the first phase and 15 in the last. There were 70 changes, and a request cost 1,230 µs, with the checkers' work counted against only 7,500 requests/s.
+
 ## What is left
 
 - No run on 600 nodes has passed. The next should keep the layout of the sixth, and fix its start only once every machine is ready. [The test has since been mended](honest-load.md), and that entry says what it still lacks.

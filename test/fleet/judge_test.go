@@ -50,6 +50,7 @@ func barelyPassing() *given {
 	r := &given{records: []record{{
 		Host: "c", Stalled: []string{"r1n1"}, Lost: []string{"r2n1"},
 		Events: []rangelog.Event{failover("r1n1", 10), failover("r2n1", 20), {At: began, Kind: "move", Server: "r3n1"}},
+		Repair: &repair{HeldBytes: []int64{1}, HeldShare: 0.5},
 		Checks: &chaos.Report{Passed: true}, HotChecks: &chaos.Report{Passed: true, Gaps: []chaos.Gap{{Seconds: 5}}},
 	}}}
 	for _, host := range []string{"g0", "g1", "g2"} {
@@ -74,19 +75,21 @@ func TestVerdicts(t *testing.T) {
 		spoil          func(*given)
 		failure, doubt string
 	}{
-		"within every limit":  {func(*given) {}, "", ""},
-		"a wrong answer":      {func(r *given) { r.load(1).Wrong++ }, "1 answers were wrong", ""},
-		"a failed request":    {func(r *given) { r.load(1).Failed++ }, "1 requests failed", ""},
-		"too few":             {func(r *given) { r.load(1).Completed -= 40 }, "only 2909", ""},
-		"a generator's gap":   {func(r *given) { r.load(1).Seconds[3].Rest[0][over5s] = 1 }, "waited for 5112 ms", ""},
-		"a checker's gap":     {func(r *given) { r.checker().HotChecks.Gaps[0].Seconds++ }, "a gap of 6.0 s", ""},
-		"a failed check":      {func(r *given) { r.checker().Checks.Passed = false }, "did not pass", ""},
-		"no check":            {func(r *given) { r.checker().HotChecks = nil }, "a checker did not", ""},
-		"a needless failover": {func(r *given) { r.checker().Events[0] = failover("r3n1", 25) }, "failover r3n1", ""},
-		"before the loss":     {func(r *given) { r.checker().Events[0] = failover("r2n1", 19) }, "failover r2n1", ""},
-		"in the warm-up":      {func(r *given) { r.checker().Events[0] = failover("r1n1", -1) }, "failover r1n1", ""},
-		"no stall":            {func(r *given) { r.checker().Stalled, r.checker().Events = nil, nil }, "no owner was stalled", ""},
-		"no loss":             {func(r *given) { r.checker().Lost, r.checker().Events = nil, nil }, "no node was lost", ""},
+		"within every limit":   {func(*given) {}, "", ""},
+		"a nearly empty rack":  {func(r *given) { r.checker().Repair.HeldShare = 0.49 }, "", "only 49% of its share"},
+		"a rack with no range": {func(r *given) { r.checker().Events = r.checker().Events[:1] }, "", "had no range"},
+		"a wrong answer":       {func(r *given) { r.load(1).Wrong++ }, "1 answers were wrong", ""},
+		"a failed request":     {func(r *given) { r.load(1).Failed++ }, "1 requests failed", ""},
+		"too few":              {func(r *given) { r.load(1).Completed -= 40 }, "only 2909", ""},
+		"a generator's gap":    {func(r *given) { r.load(1).Seconds[3].Rest[0][over5s] = 1 }, "waited for 5112 ms", ""},
+		"a checker's gap":      {func(r *given) { r.checker().HotChecks.Gaps[0].Seconds++ }, "a gap of 6.0 s", ""},
+		"a failed check":       {func(r *given) { r.checker().Checks.Passed = false }, "did not pass", ""},
+		"no check":             {func(r *given) { r.checker().HotChecks = nil }, "a checker did not", ""},
+		"a needless failover":  {func(r *given) { r.checker().Events[0] = failover("r3n1", 25) }, "failover r3n1", ""},
+		"before the loss":      {func(r *given) { r.checker().Events[0] = failover("r2n1", 19) }, "failover r2n1", ""},
+		"in the warm-up":       {func(r *given) { r.checker().Events[0] = failover("r1n1", -1) }, "failover r1n1", ""},
+		"no stall":             {func(r *given) { r.checker().Stalled, r.checker().Events = nil, r.checker().Events[1:] }, "no owner was stalled", ""},
+		"no loss":              {func(r *given) { r.checker().Lost, r.checker().Events = nil, nil }, "no node was lost", ""},
 		"a silent machine": {func(r *given) {
 			r.records = append(r.records, record{Host: "a", Errors: []string{"it left no record"}})
 		}, "a: it left no record", ""},

@@ -26,6 +26,7 @@ const (
 // repair is how the lost rack's replicas were replaced. Its times count from the loss.
 type repair struct {
 	HeldBytes    []int64 // By each lost node, least first.
+	HeldShare    float64 // What they held on average, over what all storage nodes did.
 	ShortBytes   int64   // The most that were waiting to be copied.
 	Survivors    int
 	Began, Ended time.Duration
@@ -51,6 +52,13 @@ func (m *machine) watchRepair(ctx context.Context, r *record) error {
 	for _, n := range lost {
 		r.Repair.HeldBytes = append(r.Repair.HeldBytes, before.Node(n.ID).UsedBytes)
 	}
+	meanBytes := func(nodes []admin.Node) (mean float64) {
+		for _, n := range nodes {
+			mean += float64(before.Node(n.ID).UsedBytes) / float64(len(nodes))
+		}
+		return mean
+	}
+	r.Repair.HeldShare = meanBytes(lost) / max(1, meanBytes(holders))
 	slices.Sort(r.Repair.HeldBytes)
 	return m.timeRepair(ctx, r.Repair)
 }

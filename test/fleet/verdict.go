@@ -15,6 +15,7 @@ import (
 const (
 	maxGap       = 5 * time.Second
 	minCompleted = 0.97 // Of the rate.
+	minHeldShare = 0.5  // As in repair.HeldShare.
 	maxSlowdown  = 2    // Of a phase's p99, over the reference program's.
 
 	// A generator is sick if it loses more of its processors' time than maxStolen, or if its lateness at p99 is over
@@ -83,6 +84,13 @@ func (o outcome) verdict() verdict {
 	v := verdict{slices.Clone(o.errors), slices.Clone(o.sick)}
 	if o.referenceP99 == 0 {
 		v.doubts = append(v.doubts, "the reference program was not measured by a majority of sound generators")
+	}
+	// The cluster keeps ranges and replicas off machines that are strained, and losing only those proves little.
+	if len(o.lost) > 0 && !slices.ContainsFunc(o.events, func(e rangelog.Event) bool { return e.Kind == "failover" && slices.Contains(o.lost, e.Server) }) {
+		v.doubts = append(v.doubts, "the lost rack had no range")
+	}
+	if o.repair != nil && o.repair.HeldShare < minHeldShare {
+		v.doubts = append(v.doubts, fmt.Sprintf("the lost rack held only %.0f%% of its share of the data", 100*o.repair.HeldShare))
 	}
 	all := o.all.Stages[0]
 	v.require(all.Wrong == 0, "%d answers were wrong: %q", all.Wrong, all.Examples)
