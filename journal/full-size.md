@@ -260,6 +260,10 @@ The balancer was then changed to send a strained server's ranges to one other, a
 **That run, of dacd5de5, was called a pass, and should not have been.** Its p99 was 43, 38, 53 and 43 ms by phase against the reference program's 65, its gap 1.2 s, and its generator sound. But the lost rack's one machine had been strained throughout, so it had no range and 32 MiB a node, and its loss tested nothing.
 The judge now calls such a run void. Nor did the load stay gathered: it began on four owners, and 23 served over 100 requests/s in the first phase and 15 in the last. There were 70 changes, and a request cost 1,230 µs, with the checkers' work counted against only 7,500 requests/s.
 
+## The seventh run
+
+Thirty machines cannot show a surge of 60,000 requests/s, a leader with 600 nodes, or how the changes for strain grow with the cluster. So the question for 200 machines is whether judging whole machines, the balancer's budget and gathered load end the long gaps and the needless failovers of the sixth run, on the same layout and with encryption on.
+
 ## What is left
 
 - No run on 600 nodes has passed. The next should keep the layout of the sixth, and fix its start only once every machine is ready. [The test has since been mended](honest-load.md), and that entry says what it still lacks.
