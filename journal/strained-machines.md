@@ -49,7 +49,10 @@ In the lab, one run each of `-scenarios calm -shape nodes=18,per-machine=3,workl
 | before | 1.21 s | 0.66 s | 295 ms |
 | after | 1.19 s | 0.70 s | 238 ms |
 
-The machine was strained 1.1 s into the theft, just before its nodes were found limping. So for a theft this heavy the measurement gains no time. The p99 did not recover in either run, since the generator did not yet heed `/readyz`, and sent a sixth of its requests through that machine.
+The machine was strained 1.1 s into the theft, just before its nodes were found limping. So for a theft this heavy the measurement gains no time. The p99 did not recover in either run, since the lab's generator does not heed `/readyz`, as that of `test/fleet` does, and sent a sixth of its requests through that machine.
+
+Five later runs of that shape, on a host with three times as many runnable threads as cores, had gaps of 5.64, 1.34, 0.69, 0.56 and 0.80 s. **The first is unexplained.** From 3 s after the theft began, the range's new owner took no write for about 5 s, and a split that its queue had caused failed on a slow flush.
+Other ranges' median rose to 0.5 s meanwhile, and a commit of the coordinators, which were not stolen from, took 0.42 s. So we suspect the one disk that all the nodes shared. A probe of that disk in the other four runs saw no sync of over 0.25 s.
 
 ## On ten real machines
 
