@@ -29,6 +29,13 @@ So deleting one table also no longer makes every front-end look up every other. 
 
 `TestAStreamOfDeletesStarvesNoOtherTable` deletes another table between each look-up and its write, and failed before the fix. `TestARiseForOneResourceSparesOnlyTheOthers` compares the owner with a model that forgets nothing. A mutation spares the deleted name too.
 
+## A hole that a second reading found
+
+The owner went by the name in a request's key. On the same day [a restore's batches began to span names](restore-pays-for-each-name.md), under their first key. So once a link had discarded a staged name, a stalled batch that began in another could still write its rows there. Each change was sound alone, and the objects' test store spares nothing.
+
+Now a write that goes beyond its own partition key is held to the shared minimum as it commits. The owner knew that of each write already, so no command has to say so. `TestAWriteIsNotSparedBeyondItsOwnKey` failed before, and a mutation undoes the fix. No release had the hole.
+
 ## What is left
 
+Such writes, as in the rename or the delete of a directory, can starve as they did in 0.8.0.
 A write starves if over 256 different names of its range are deleted during each of its 16 attempts. At a second site, the range that holds the catalog still applies each followed change to all names.

@@ -10,6 +10,9 @@ var objectMutations = []mutation{
 	{12, "a rise of a minimum version spares the name that it is for",
 		one("partition/server/spared.go", "max(forAll, s[sparedKey{guard.Scope, string(resource)}])", "forAll")},
 
+	{12, "a write is spared by the name of its first key alone",
+		one("partition/server/commit.go", "checkFor(&j.request, e.spansKeys)", "checkFor(&j.request, false)")},
+
 	{19, "a container's retention is confirmed before it is in force",
 		one("object/catalog/place.go", " || !bytes.Equal(current.Policy, p.Policy)", "")},
 

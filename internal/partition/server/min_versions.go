@@ -97,9 +97,12 @@ func (v *minVersions) byScope() *scopeVersions { return v.scopes.Load() }
 func (v *minVersions) base() uint64 { return max(v.recoveryBase, v.orderedBase.Load()) }
 
 // check fails a request that rests on something that has since been deleted or revoked, or may have been undone.
-func (v *minVersions) check(request *partition.Request) error {
+func (v *minVersions) check(request *partition.Request) error { return v.checkFor(request, false) }
+
+// checkFor spares no write that goes beyond its partition key, since that may reach other resources.
+func (v *minVersions) checkFor(request *partition.Request, spansKeys bool) error {
 	admits := func(guard partition.Guard) bool {
-		return v.byScope().admits(guard) || v.spared.Load().admits(guard, request.Key)
+		return v.byScope().admits(guard) || !spansKeys && v.spared.Load().admits(guard, request.Key)
 	}
 	if guard := request.Guard; !admits(guard) || guard.Version != 0 && guard.Version < v.base() {
 		return errBelowMinVersion
