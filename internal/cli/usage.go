@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -27,7 +28,7 @@ func usageCommand() *cobra.Command {
 	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		ctx := cmd.Context()
 		if *only != "" {
-			if err := account.CheckName(*only); err != nil {
+			if err := checkAccountExists(ctx, client, *only); err != nil {
 				return err
 			}
 		}
@@ -47,6 +48,18 @@ func usageCommand() *cobra.Command {
 		report.Accounts = slices.DeleteFunc(recent.Accounts, func(l usage.Line) bool { return *only != "" && l.Account != *only })
 		return show(cmd, report, report.print)
 	})
+}
+
+func checkAccountExists(ctx context.Context, client *admin.Client, name string) error {
+	registry, err := client.Accounts(ctx)
+	if err != nil {
+		return err
+	}
+	all, err := registry.List(ctx)
+	if err == nil && !slices.ContainsFunc(all, func(a account.Account) bool { return a.Name == name }) {
+		return fmt.Errorf("there is no account %q", name)
+	}
+	return err
 }
 
 func (r usageReport) print(w io.Writer) {

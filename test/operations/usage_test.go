@@ -57,6 +57,10 @@ func TestUsageListsTheLargestThoughTheyAreIdle(t *testing.T) {
 	}
 	await(2, []string{"blob papers 6", "blob attic 4", "blob papers-2 2", "table parcels 0", "queue jobs 0"})
 	await(1, []string{"blob attic 4"}, "--account", "hoarder")
+	await(1, []string{"blob papers 6", "blob papers-2 2", "table parcels 0", "queue jobs 0"}, "--account", c.Account)
+	if _, err := c.Run("usage", "--account", "hoardre"); err == nil {
+		t.Error("an account that does not exist has a usage")
+	}
 	if text := must.Get(c.Run("usage")); !strings.Contains(strings.Join(strings.Fields(text), " "), "hoarder attic container 4") {
 		t.Error(text)
 	}
