@@ -31,7 +31,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [disks-that-lie](disks-that-lie.md) | Checksums cover where bytes belong, idle disks are probed, and coordinators hold space back. |
 | [sharing-the-disk](sharing-the-disk.md) | Bulk writes and deletions go in small steps, so that the journal's syncs do not queue behind them. |
 | [disk-scheduler](disk-scheduler.md) | One scheduler for each disk replaced those paces, with a budget that it finds by pausing to see how quick syncs can be. |
-| [swamped-disks](swamped-disks.md) | The writes' tail is a few seconds in which the disk falls behind. Holding documents back lost, and rounds are now longer while appends are slow. |
+| [swamped-disks](swamped-disks.md) | The writes' tail is a few seconds in which the disk falls behind. Holding documents back lost, and rounds are now longer while disks are slow. |
 | [freeing-segments](freeing-segments.md) | Removed segments are freed in steps, each with a sync, without which the steps did harm. |
 | [own-replica](own-replica.md) | A front-end reads a small blob from its own node's page cache without leaving the loops. |
 | [direct-reads](direct-reads.md) | Cold blocks are read past the page cache, in batches, with no thread waiting. |

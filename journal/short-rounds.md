@@ -58,7 +58,7 @@ The story names the tail at the moment when the record is durable, and that now 
 
 ## What is left
 
-- While appends take 4 ms or more, [a round now waits longer](swamped-disks.md#fewer-bytes).
+- While appends wait 4 ms or more for their disks, [a round now waits longer](swamped-disks.md#fewer-bytes).
 - Links of 2 ms were not measured, since the machine's kernel has no `netem`. There a server may send up to seven times as many rounds as before, so try it in [the lab](lab.md).
 - Nothing was measured on 32 quiet cores, or on a hard disk.
 - The round trip for clocks remains. Its prototype alone took a write from 3.16 to 2.77 ms, and to 1.83 with this change. It is unsafe without a rule for what a takeover does with a batch that only one replica has.

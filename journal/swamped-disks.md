@@ -79,7 +79,7 @@ They filled the generator's clients, and the burst when they were let go made th
 
 A request logs about 550 bytes, of which 420 are its rows and messages. Packing can take that to 0.70 of its size. But a round left every 300 µs however slow the disks were, so batches stayed short, and one under 2 KiB is not packed at all.
 
-- **Patient rounds.** While appends take 4 ms or more, a round holds up the next for a quarter of that time, or until it has been answered. The replicas' journals would have gathered those appends anyway.
+- **Patient rounds.** While appends wait 4 ms or more for their disks, a round holds up the next for a quarter of that time, or until it has been answered. The replicas' journals would have gathered those appends anyway.
 - **A kept code.** A log [keeps its Huffman code](cheaper-lookups.md) from batch to batch, and packs them from 500 bytes.
 
 Commit 40cc9a46 has both as switches. The 32-core figures are from three saturated runs, each switched for 40 s, and the others from one run of 30 s each. Intervals are of 95%.
@@ -97,6 +97,10 @@ Commit 40cc9a46 has both as switches. The 32-core figures are from three saturat
 | processor time; requests/s: twelve cores, saturated | | −1.6% ±1.6; +2.0% ±1.6 | +0.7% ±1.8; −1.8% ±2.0 | |
 
 **Patient rounds stay,** since they are a few lines and cost nothing. The kept code adds nothing to them when the disk is slow, and when it is quick it spends time on bytes that nobody waits for.
+
+**As first landed, and as measured above, they went by an append's whole time, which was a mistake.** On links of 10 ms with quick disks, a write then waited up to 3 ms more for nothing, and `TestAReadTakesOneRoundTripAndAWriteThree` failed in half of its runs.
+They now go by the time that the replicas report for their disks. In a slow spell that is nearly all of an append's time. Where only processors are short they no longer apply, so the last row's gain has probably gone. We did not measure again.
+
 We had expected 4% fewer bytes to show as 4% more requests while the disk was slow. They did not, perhaps because the slots of 250 ms were too short, or because the disk's limit is not only one of bytes.
 
 The journal also keeps a buffer of over 1 MiB now for as long as its batches need it. It used to grow one anew for each, under the lock that appends take. That was not measured alone.

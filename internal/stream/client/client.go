@@ -89,6 +89,7 @@ type Client struct {
 	fragmentHolders sync.Map // From rpc.Node to *fragmentHolder.
 
 	appendTime, confirmTime, blobTime responseTime
+	diskTime                          responseTime // The part of appendTime that replicas spend waiting for their disks.
 
 	searching         atomic.Bool // A search is under way, or has lately failed.
 	managerSilent     atomic.Bool

@@ -20,9 +20,9 @@ const (
 	// fewer logs has load that cannot be spread, whose server needs its groups deep.
 	ampleRecords, ampleLogs = 20, 3
 
-	// While appends take slowAppends or more, a round holds up the next for 1/slowWaitDivisor of that time, however ample it is, up to maxSlowWait.
-	// Disks are then short of time, and longer batches pack into fewer bytes. See journal/swamped-disks.md.
-	slowAppends, slowWaitDivisor, maxSlowWait = 4 * time.Millisecond, 4, 5 * time.Millisecond
+	// While appends wait slowDisks or more for their disks, a round holds up the next for 1/slowWaitDivisor of that time, however ample it is, up to maxSlowWait.
+	// The journals would gather those appends anyway, and longer batches pack into fewer bytes. See journal/swamped-disks.md.
+	slowDisks, slowWaitDivisor, maxSlowWait = 4 * time.Millisecond, 4, 5 * time.Millisecond
 )
 
 // rounds is the group commit of all a client's logs together. While one round
@@ -92,7 +92,7 @@ func (c *Client) advanceRounds(now time.Time) {
 	if !rs.running.Load() {
 		return
 	}
-	if logs := rs.takeIfDue(now, time.Duration(c.appendTime.usual.Load())); len(logs) > 0 {
+	if logs := rs.takeIfDue(now, time.Duration(c.diskTime.usual.Load())); len(logs) > 0 {
 		rs.latest, rs.sentAt = c.sendRound(logs), now
 		clear(logs)
 		rs.spare = logs[:0]
@@ -103,15 +103,15 @@ func (c *Client) advanceRounds(now time.Time) {
 }
 
 // takeIfDue returns the logs that wait for a round, unless the latest round is to hold them up.
-func (rs *rounds) takeIfDue(now time.Time, appendTime time.Duration) (logs []*Log) {
+func (rs *rounds) takeIfDue(now time.Time, diskTime time.Duration) (logs []*Log) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if len(rs.waiting) == 0 {
 		return nil
 	}
 	longest, ample := maxRoundWait, rs.records.Load() >= ampleRecords && len(rs.waiting) >= ampleLogs
-	if appendTime >= slowAppends {
-		longest, ample = min(appendTime/slowWaitDivisor, maxSlowWait), false
+	if diskTime >= slowDisks {
+		longest, ample = min(diskTime/slowWaitDivisor, maxSlowWait), false
 	}
 	if due := rs.sentAt.Add(longest); now.Before(due) && rs.latest.outstanding.Load() > 0 && !ample {
 		rs.task.WakeBy(due)

@@ -98,6 +98,7 @@ func (l *Log) answered(e *logExtent, f *flight, replica int, stamp stamps.Stamp,
 	case e.retired || l.closed:
 	case f.answers == stream.Replicas-1 && !f.round.timed.Swap(true):
 		c.appendTime.note(now - f.sentAt)
+		c.diskTime.note(f.diskTime)
 	case f.complete():
 		l.leaveWindowLocked(f)
 		l.diskTime.Store(int64(f.diskTime))
