@@ -20,7 +20,7 @@ In the balancer's model, with 1,200 equal ranges on 600 servers, the busiest 112
 The saving in processor time is that of the ten machines above, where the ranges were placed by hand. Gathering has not run on real machines.
 
 **It costs changes.** The model of the large run, which begins spread over every server, now makes 176 where it made 110, and 154 of those gather. The budget is then used up, so its merges wait.
-A cluster under steady load is also no longer at rest from its first minute, so the model's tests of rest count these moves apart. A surge's parts are left alone for a minute, as is a range that has had a queue, or that an operator has placed.
+A cluster under steady load is also no longer at rest from its first minute, so the model's tests of rest count these moves apart. `TestLoadSpreadsAndThenRests` allowed 12 changes in two minutes. It now allows 41 more to gather, only in the case that begins with 10,000 ranges on all 600 servers, which makes 40. A surge's parts are left alone for a minute, as is a range that has had a queue, or that an operator has placed.
 
 With only an eighth of the servers needed, there is a choice of machines. One that has lost 3 points more of its time than the median over the last half minute counts as that much busier, twice over. That weight is a guess, and has only a unit test.
 

@@ -48,8 +48,13 @@ func TestLoadSpreadsAndThenRests(t *testing.T) {
 			if took, _ := w.run(30 * time.Second); took > within {
 				t.Errorf("balanced after %v, want %v", took, within)
 			}
-			if _, actions := w.run(2 * time.Minute); actions > s.servers/50 {
-				t.Errorf("%d actions under steady load", actions)
+			mayGather := 0 // Only load that began on more servers than it needs is gathered, and then once in 3 s.
+			if s == large {
+				mayGather = 41
+			}
+			w.gathered = 0
+			if _, actions := w.run(2 * time.Minute); actions+max(0, w.gathered-mayGather) > s.servers/50 {
+				t.Errorf("%d actions under steady load, and %d moves to gather", actions, w.gathered)
 			}
 		})
 	}
