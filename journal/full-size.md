@@ -264,10 +264,50 @@ The judge now calls such a run void. Nor did the load stay gathered: it began on
 
 Thirty machines cannot show a surge of 60,000 requests/s, a leader with 600 nodes, or how the changes for strain grow with the cluster. So the question for 200 machines is whether judging whole machines, the balancer's budget and gathered load end the long gaps and the needless failovers of the sixth run, on the same layout and with encryption on.
 
+This was 35aa7346 or its parent 2a37272b, which differ only in this file: the folder of programs was rebuilt by mistake while the machines were starting. There were 44 generators, of which the fittest 20 offered load. The 250 machines took 175 core-hours.
+
+**It failed on the gap, and was void too, since 18 of the 20 generators were sick.** Both checkers passed, no answer was wrong, and no range failed over without a fault. The machines were far worse than in the sixth run: 42 to 63 of them lost over a quarter of their time in each phase, and the median one 9 to 18%.
+The reference program, which avoids no machine, had a p99 of 352 ms, against 50 on earlier sets of machines. So a limit of twice that was lax.
+
+| from | p50, ms | p99 | p99 of the two sound generators | their gap | CPU a request | splits and moves | failovers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 29 | 483 | 143 | 2.1 s | 1,060 µs | 134 | 0 |
+| the hot depot | 34 | **1,475** | 393 | 3.8 | 1,102 | 167 | 0 |
+| the stalled owner | 26 | 121 | 102 | 4.7 | 1,081 | 71 | 8 |
+| the lost rack | 26 | 655 | 156 | **5.4** | 1,119 | 142 | 154 |
+
+The first two columns are of the fourteen generators that kept up. All of those had a gap of 4.6 to 5.6 s. The gap of 4.7 s in the third row is the lost rack's, for requests that were due just before it.
+
+| the aim | the sixth run | the seventh | |
+| --- | --- | --- | --- |
+| p99 within twice the reference program's | 295 to 1,180 ms | 121 to 1,475 | missed in the surge |
+| a gap of 2 s | 6.8 s | 5.4 | missed |
+| no failover without a fault | 3 | 0 | **met** |
+| 300 changes | about 1,700 | 514 | missed |
+| 500 µs a request | 1,170 | 1,097 | missed |
+
+What it showed of the test:
+
+1. **Six generators collapsed, and ran out of file descriptors.** A stall makes a generator open a TLS connection for each waiting request, up to the 75,000 that we allowed and had never tried. They then fell 45 to 100 s behind, and gave up 151,559 requests, nearly all at one. Two were in that state from the first second. In all, 98.2% of the rate was completed.
+   They could not read their stolen time either, and reported it as hugely negative. A generator now keeps to half of its limit on files, and its share stays between 0 and 1. Neither change has met real machines.
+2. **The cluster's stalls make generators sick, and the judge then excuses the cluster.** Only five were called sick for stolen time. Seven others began requests 0.3 to 0.8 s late for a few seconds, nearly always just after the surge or the loss of the rack, with 7,600 to 11,900 requests in flight, and probably while they made handshakes.
+   The two that stayed sound are those that met the fewest stalls, so **the judge's table flatters the run,** and the column of fourteen is the one to believe. The run was void, and so did not mislead us into a pass, but no run can pass until a generator rides out a stall. It should open its connections beforehand, or pace them.
+3. **Spares did not prevent theft.** Those five had been among the best twenty of 44 three minutes before.
+
+What it showed of Strake:
+
+- **The load did not stay gathered.** It began on 75 owners. From 214 to 251 served over 100 requests/s, and only 42 to 50 over 1,000. So the cost barely fell.
+- **The longest gaps were one range of the hot depot's rows,** after the rack was lost. Most slow traces in the first phase waited for credit, at the nodes of a few machines.
+- **The gap that held only row writes did not recur.** Two ranges logged that writes had waited for a flush, each for 1 to 2 s.
+- **A crowd of uploads still starves some.** In the loading, 41 of 250 machines gave up an upload, against one of 221 in the fifth run. The lost nodes held a median of 2.1 GiB all the same.
+- Repair ran for 26 s at 2.3 GB/s, or 9 MB/s for a node while it copied, with [three nodes to a tunnel](repair-rate.md#on-real-machines). The sound generators' p99 went from 104 to 131 ms.
+
+**The next run** needs generators that survive a stall before anything else. A million requests/s and 2,000 nodes have not been examined, since this size has yet to pass.
+
 ## What is left
 
-- No run on 600 nodes has passed. The next should keep the layout of the sixth, and fix its start only once every machine is ready. [The test has since been mended](honest-load.md), and that entry says what it still lacks.
+- No run on 600 nodes has passed. [The entry on the test](honest-load.md) says what it still lacks.
 - The gap of 6.8 s that held only row writes has no explanation, and did not recur on ten or thirty machines, where no write waited for a flush at all. By reading, a range that is paced earns no tokens while its flush waits for those of its server's other ranges, and a range with forty sorted runs takes no write until a compaction ends. Either would release all its writes at one instant.
   An owner now logs which of these holds a range's writes, once that has lasted 0.5 s.
-- Under a crowd of large uploads, one can still fail.
+- Under a crowd of large uploads, some still fail.
 - The first five large clusters and the small one took about 1,220 core-hours.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"strake/internal/admin"
@@ -28,8 +29,13 @@ const (
 
 // load is when one of several generators sends its requests.
 func (m *machine) load(shard, shards int) bench.Options {
+	clients := secondsInFlight * m.rate / shards
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil { // Each client has a connection, and others are idle.
+		clients = int(min(uint64(clients), uint64(files.Cur)/2))
+	}
 	return bench.Options{
-		Seed: m.seed, Shard: shard, Shards: shards, Rates: []int{m.rate}, Clients: secondsInFlight * m.rate / shards, AttemptTimeout: m.attemptTimeout,
+		Seed: m.seed, Shard: shard, Shards: shards, Rates: []int{m.rate}, Clients: clients, AttemptTimeout: m.attemptTimeout,
 		Progress: os.Stderr, Ramp: m.ramp, Warmup: m.warmup, Duration: m.duration,
 	}
 }
