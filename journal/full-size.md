@@ -266,8 +266,8 @@ Thirty machines cannot show a surge of 60,000 requests/s, a leader with 600 node
 
 This was 35aa7346 or its parent 2a37272b, which differ only in this file: the folder of programs was rebuilt by mistake while the machines were starting. There were 44 generators, of which the fittest 20 offered load. The 250 machines took 175 core-hours.
 
-**It failed on the gap, and was void too, since 18 of the 20 generators were sick.** Both checkers passed, no answer was wrong, and no range failed over without a fault. The machines were far worse than in the sixth run: 42 to 63 of them lost over a quarter of their time in each phase, and the median one 9 to 18%.
-The reference program, which avoids no machine, had a p99 of 352 ms, against 50 on earlier sets of machines. So a limit of twice that was lax.
+**It failed on the gap, and was void too, since 18 of the 20 generators were sick.** Both checkers passed, no answer was wrong, and no range failed over without a fault. At any time 10 to 31 machines were losing over 40% of their time, against 4 to 17 in the sixth run, and the median one lost 9 to 18%.
+The reference program, which avoids no machine, had a p99 of 352 ms, against 50 on the fourth run's machines. So a limit of twice that was lax.
 
 | from | p50, ms | p99 | p99 of the two sound generators | their gap | CPU a request | splits and moves | failovers |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -78,6 +78,6 @@ The last run's times mean little, but its log shows a fault of Strake's: **the h
 - The lab's pauses do not appear in `/proc/stat`, so a node that reports its steal will see only its own lateness there.
 - The lab has no `depots` after a crowd of uploads, which is what left 2,614 ranges, and no resignation at each step of a change.
 - Of the sixth run's causes, the lab has shown only the harm of one stolen machine. The forgiving, the resignation and the needless splits are still to be reproduced, and the gap of 6.8 s in row writes is unexplained.
-- A stall of the cluster can make a generator late, or collapse it, and the judge then leaves that generator out. [The seventh run](full-size.md#the-seventh-run) lost thirteen of twenty so.
+- A stall of the cluster can make a generator late, or collapse it, and the judge then leaves that generator out. [The seventh run](full-size.md#the-seventh-run) probably lost thirteen of twenty so.
 - A generator that was sound under the reference program can still fall sick later.
 - The judge's limit on the gap is 5 s, and it only shows how the run stands against the aims of 2 s, 300 changes and 500 µs. Its count of packets includes those of a tunnel, and was 50 to 60 a request on our machines, where loopback gives 13.
