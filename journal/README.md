@@ -197,6 +197,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | --- | --- |
 | [verdicts](verdicts.md) | Every promise, and whether it was kept when last checked. |
 | [verdicts-at-format-8](verdicts-at-format-8.md) | An independent verdict on each of 239 promises at format 8, with its evidence. |
+| [checks-at-format-9](checks-at-format-9.md) | Independent runs with encryption, hard disks and stolen processors, and the one gap that they showed. |
 | [earlier-check](earlier-check.md) | An earlier independent check of the promises, with runs on real machines. |
 | [mutation-results](mutation-results.md) | Which checks noticed each mutation. |
 | [simulation-runs](simulation-runs.md) | A run of 10,000 seeds. |

@@ -137,4 +137,5 @@ Takeovers, and extents with a node that has failed, do not wait. The price is th
 - `TestAFailureAtEachStepOfEachChange` hung every time, once a move had its new owner ask the old one to yield. The test's servers did not ask, so it waited for that step while virtual time ran on.
   They now ask as real ones do, and a step that never comes fails the test. Its faults and its limit are unchanged.
 
-The last was found by giving each of 1,438 cheap tests in virtual time 2.5 s of repeats under the race detector, about 175,000 runs in all. That also showed the disk's scheduler giving a repair less than a compaction, which had [just been mended](../repair-rate.md). No other test failed.
+The last was found by giving each of 1,438 cheap tests in virtual time 2.5 s of repeats under the race detector, about 178,000 runs in all. That also showed the disk's scheduler giving a repair less than a compaction, which had [just been mended](../repair-rate.md). No other test failed.
+The 68 tests that were new in those packages and the others without clusters then had 8 s each, and twelve new tests of real clusters ran three times each. None failed, but a simulation of the balancer outlasted the sweep's five minutes on its second run.
