@@ -41,7 +41,7 @@ The old owner serves through the commit, and the stop is its seal and the read o
 | in the simulation, with commits of 0.7 s | one or two commits | 3 ms |
 | three nodes at 40,000 requests/s, from the old owner's close until the new one served | 5 to 8 ms in four moves | 1 ms in one, after 2.9 ms for the yield |
 
-One machine's commits are quick, so the gain should be far larger on many. That has not been measured.
+One machine's commits are quick. On [600 nodes](full-size.md#its-gaps-and-its-changes) the commit that a move no longer stops for took about 70 ms, and the open as long again.
 A range that leaves a [starved machine](strained-machines.md) goes this way too, and without a flush. One that leaves any other fail-slow owner stops first, as before, since that may not be serving.
 
 Making this the usual way exposed two things. The new owner ignored the old one's notes of which blob extents readers had been told of. So it kept all of them for 35 s, which `TestABlobThatNobodyHasReadGoesSoonAfterAHandover` caught, and passed on no note of those that the old one had dropped.
@@ -61,5 +61,7 @@ That owner kept up by batching and had no queue, so none of this applied. It too
 
 ## Changed tests
 
-- `TestAChangeOfLeaderStopsNoRangeForLong` wanted a leader's death during a move to cause a failover, as proof that it had hit the stop. A move's window is now only from its commit to the order to open, which two runs of twelve hit. So it asks for that proof only of splits and merges, and tries three earlier moments too.
+Both are weaker than they were, for these reasons.
+
+- `TestAChangeOfLeaderStopsNoRangeForLong` wanted a leader's death during a move to cause a failover, as proof that it had hit the stop. A move's window is now only from its commit to the order to open, which two runs of twelve hit. So it asks for that proof only of splits and merges, and tries three earlier moments too. `TestAMoveUnderASlowLeaderSurvivesACrashOnEitherSideOfTheYield` still kills the leader inside a move's window, but does not time the stop.
 - `TestNothingMovesAsLoadEnds` waits longer for its first merges, which are now paced, and allows two merges. A pair is cold by its peak of requests and its present processor time, so one that was above the limit only in the second becomes cold as its load ends. The quick merges that the test guards against would be over ten.

@@ -304,6 +304,38 @@ What it showed of Strake:
 
 **The next run** needs generators that survive a stall before anything else. A million requests/s and 2,000 nodes have not been examined, since this size has yet to pass.
 
+### Its gaps and its changes
+
+These are from the leader's log and the slowest traces. The log's times are placed by the faults, to within half a second.
+
+| from | gap | what the leader's log shows |
+| --- | --- | --- |
+| 12 s | 2.1 s | A machine began to lose 46% of its time. Its owners' requests waited for credit for about a second before their ranges left, and it was called strained 0.4 s after that. |
+| 15 s | about 2 s | The surge. Its three ranges were split within 1.5 s, into 20, 10 and 32 parts, where the sixth run took up to 6.5 s. None was moved whole. |
+| 42 s | 3.8 s | The three nodes of one machine had queues and served far less than they had, and their ranges were moved within a second. Three hot parts on another machine were split again just then. We did not find why that took 3.8 s. |
+| 85 s | 5.4 s | **The lost rack's ranges piled up.** All had new owners within a second, but 154 of them went to only 29 servers. One got nine, six of them parts of the surge. It kept requests waiting for credit until they had been moved off again, one or two at a time, over 4.6 s. |
+
+The last is a fault of ours that small clusters hide. A successor is named when an owner becomes overdue, and a rack's thirty servers do that one after another. Each choice knew nothing of the earlier ones, and so took the same lightest server.
+A range now counts against the server that stands by for it. `TestARangeCountsAgainstTheServerThatStandsByForIt` had four ranges choose one heir, and now four. That has not met real machines.
+
+| the moves and splits of the 130 s | |
+| --- | --- |
+| off a strained machine | 211 |
+| off an owner that limped, or served far less than it had | 89 |
+| for a queue, or a pile of ranges | 98 |
+| for a share | 49 |
+| to gather the load | 39 |
+| away from a hot key | 8 |
+| splits | 17 |
+
+There was no merge. **Three fifths of the changes fled slow machines, and each such machine had many ranges.** The run began with 300 ranges for the depots, but about 1,300 were in use by the end. Before the timed part the balancer had made 303 splits, and those for a queue alone made 1,540 parts, on whichever servers were free.
+That also scattered the load, which gathering could not undo at one move in 3 s. So the next step for both the count and the cost is that a closed loop of loading clients should not have each range cut ten ways.
+
+The cap of a fifth was always reached, since over a fifth of the machines lost a quarter of their time. A machine became strained 261 times, but those were only 73 machines, taking turns at the cap.
+
+Of the moves that served through their commits, 216 took over 0.1 s from there or over 0.5 s in all. Their medians were 72 ms for the commit, and 77 ms for the open, which includes the stop. The splits' medians were 0.48 s to prepare, and a stop of 0.14 s to yield, 0.09 to commit and 0.06 to open.
+So a split stopped its range for no less than a change did in the sixth run, though on worse machines.
+
 ## What is left
 
 - No run on 600 nodes has passed. [The entry on the test](honest-load.md) says what it still lacks.
