@@ -311,9 +311,9 @@ These are from the leader's log and the slowest traces. The log's times are plac
 | from | gap | what the leader's log shows |
 | --- | --- | --- |
 | 12 s | 2.1 s | A machine began to lose 46% of its time. Its owners' requests waited for credit for about a second before their ranges left, and it was called strained 0.4 s after that. |
-| 15 s | about 2 s | The surge. Its three ranges were split within 1.5 s, into 20, 10 and 32 parts, where the sixth run took up to 6.5 s. None was moved whole. |
+| 15 s | about 2 s | The surge. Its three ranges were split within 1.5 s, into 20, 10 and 32 parts, where the sixth run took up to 6.5 s. None was moved whole. One part, of documents, kept downloads waiting for up to 6 s, until it was split again at 25 s. |
 | 42 s | 3.8 s | The three nodes of one machine had queues and served far less than they had, and their ranges were moved within a second. Three hot parts on another machine were split again just then. We did not find why that took 3.8 s. |
-| 85 s | 5.4 s | **The lost rack's ranges piled up.** All had new owners within a second, but 154 of them went to only 29 servers. One got nine, six of them parts of the surge. It kept requests waiting for credit until they had been moved off again, one or two at a time, over 4.6 s. |
+| 85 s | 5.4 s | **The lost rack's ranges piled up.** All had new owners within a second, but 154 of them went to only 29 servers. One got nine, seven of them parts of the surge. It kept requests waiting for credit until they had been moved off again, one or two at a time, over 4.6 s. |
 
 The last is a fault of ours that small clusters hide. A successor is named when an owner becomes overdue, and a rack's thirty servers do that one after another. Each choice knew nothing of the earlier ones, and so took the same lightest server.
 A range now counts against the server that stands by for it. `TestARangeCountsAgainstTheServerThatStandsByForIt` had four ranges choose one heir, and now four. That has not met real machines.
