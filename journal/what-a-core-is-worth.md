@@ -82,3 +82,18 @@ The first three loops join at 120 µs as before, since [one queue in a closed lo
 
 Offering the core has a danger that the benchmark does not show. A neighbour that never sleeps keeps the core until the next tick, so a loop would run for 100 µs in every 4 ms.
 After each offer a loop therefore runs for four times as long as it waited, and a lone loop makes none. The time counts as waiting for a core, so the limit on loops still sees a crowded machine.
+
+## All of it together
+
+a0cc1faf ran by turns with 09bcc07a, which has these changes, [the lines](lines-and-loans.md), and some of the router's too. Each shape was a closed loop of 5 s with default settings. The host was busy during the first two pairs.
+
+| three runs each | µs a request, before | after | thousands a second, before | after |
+| --- | --- | --- | --- | --- |
+| `depots`, 2,048 clients | 183, 151, 133 | 144, 145, 130 | 95, 121, 147 | 128, 121, 154 |
+| one queue | 133, 98, 102 | 98, 94, 80 | 40, 81, 77 | 84, 90, 100 |
+| eight queues | 125, 114, 124 | 109, 101, 88 | | |
+| one partition key | 99, 106, 90 | 95, 100, 82 | 128, 119, 137 | 124, 111, 143 |
+| `rows` | 121, 113, 97 | 112, 117, 90 | 125, 135, 155 | **119, 104, 151** |
+
+**`rows` served fewer requests in all three pairs,** by 5, 23 and 3%. Its 512 clients leave cores free, so its rate depends on latency, and we suspect the later joins.
+The next thing to try is to join late only while the limit on loops finds the machine crowded.
