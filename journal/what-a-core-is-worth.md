@@ -95,5 +95,12 @@ a0cc1faf ran by turns with 09bcc07a, which has these changes, [the lines](lines-
 | one partition key | 99, 106, 90 | 95, 100, 82 | 128, 119, 137 | 124, 111, 143 |
 | `rows` | 121, 113, 97 | 112, 117, 90 | 125, 135, 155 | **119, 104, 151** |
 
-**`rows` served fewer requests in all three pairs,** by 5, 23 and 3%. Its 512 clients leave cores free, so its rate depends on latency, and we suspect the later joins.
-The next thing to try is to join late only while the limit on loops finds the machine crowded.
+**`rows` served fewer requests in all three pairs,** by 5, 23 and 3%. We suspected the later joins, since its 512 clients leave cores free. Switches in runs of 22 s, on a busy host, refuted that.
+
+| switch, under `rows` | CPU a request | rate |
+| --- | --- | --- |
+| every loop joins at 120 µs, as before | +13.4% ±1.9 | −2.4% ±2.1 |
+| loops do not offer their cores | +0.5% | −4.2% ±2.2, and p99 +12% |
+| they join at 120 µs only while the machine is not crowded; two runs | −0.2% ±1.8; +1.2% ±1.4 | −0.2% ±2.6; −2.0% ±1.9 |
+
+So both changes help `rows` too, and its lower rate in those pairs is unexplained. It may be noise. The last switch gave `depots` +1.8% ±1.5 at 110,000/s and −1.7% ±1.6 saturated. It was one condition in `joinBacklog`, and is in no commit.
