@@ -36,7 +36,7 @@ A later run showed what an episode is. It began when about 15 GB had been writte
 
 The load offered about 300 MB/s, and the scheduler had already stopped nearly all background work. The disk seems to have a cache in front of something slower, as [another had](bytes-written.md).
 **We first took this for a flat limit of 290 MB/s, and that was wrong.** Three writers of 1 MiB at a time, offering 500 MiB/s, kept that rate for 40 s over the same blocks, in two runs of two. On fresh blocks one run kept it, and the other fell to about 430 after 12 GB.
-So the limit is on fresh blocks, it comes and goes, and it is lower for our writes, which are a tenth of that size. We did not find out why. Nearly all that Strake writes in its first minute is fresh, since segments with values in them are retained.
+So the limit is on fresh blocks, it comes and goes, and it is lower for our writes, which are a tenth of that size. Nearly all that Strake writes in its first minute is fresh, since segments with values in them are retained.
 
 A sync is three to five trips through the device's queue: the data, the file's extents and inode, and a flush that may first wait for another's. A write waits for up to two syncs.
 
@@ -44,6 +44,18 @@ A sync is three to five trips through the device's queue: the data, the file's e
 
 In three saturated runs of 56 s the device had two states. In one it took 320 to 416 MB/s, nearly always at 0.2 ms a write, and the processors set the rate. In the other it took 243 to 355 MB/s at 0.6 to 2.8 ms, for 8 to 28 s at a time.
 That is one reason why those runs served 103,000 to 116,000 requests/s, where runs of 15 s serve 125,000 to 140,000. Even in the quick state they served less than that, and we did not look into the rest.
+
+One more run without Strake offered 600 MB/s in four patterns by turns, half a second each, for 64 s. All took about that, except in two spells and in the last turn.
+
+| MB/s in each turn | the first spell | the second |
+| --- | --- | --- |
+| 1 MiB at a time, to fresh blocks | 264, 352, 308, 232, 94, 88 | 538, 457, 421 |
+| 90 KB appended through the page cache, and synced, as documents are | 223, 175, 195, 200, 157, 47, 265 | 303, 308, 287, 318 |
+| 88 KiB direct, into allocated space, as retained journals are | 215, 190, 229, 175, 36, 42, 343 | 301, 306, 266, 543 |
+| 88 KiB direct, over the same blocks again and again | 441, 545, 596, 317, 142, 72 | **600 throughout** |
+
+So the spells are the disk's own, and the second gave the 300 MB/s that Strake gets. They fall mostly on fresh blocks, though the end of the first slowed every pattern.
+**We had suspected the documents' syncs, and they are not the cause:** direct writes of that size did no better.
 
 ## What makes an episode worse
 
@@ -126,6 +138,6 @@ The journal also keeps a buffer of over 1 MiB now for as long as its batches nee
 
 ## What is left
 
-1. Find why fresh blocks are slower for our writes than for large ones. Replay the main job's writes without Strake, and leave out in turn the documents' syncs, the discards and the journals' allocation.
-2. If it is the documents' 1,400 syncs a second, let them share one: that needs the journal of their own that is described above.
+1. Write fewer fresh blocks: reuse the files of deleted extents, as the journal reuses segments, and see whether discards make blocks fresh again. That can help only a cluster that deletes. What one keeps has to be fresh.
+2. Try fewer and larger writes in a spell, since 1 MiB at a time got about half as much again.
 3. Run ten minutes with deletes on a quiet machine, with `--explain`.
