@@ -34,14 +34,18 @@ The record says which replicas were made on hard disks, but no safety rests on t
 
 No real hard disk was measured. The simulated one serves one call at a time, at 150 MB/s, and adds 8 ms unless a call goes on where the last ended. Its files are on the same device as the SSD's, so its writes delay the journal's syncs as a real one's would not.
 
-The aim is that the p99 of `depots` rises by at most a quarter while old blobs move and are read. Three nodes, each with four hard disks, served 8,000 requests/s on 32 quiet cores, in stages of 8 s. Twelve clients read 393 MB of old blobs throughout. No request failed or had a wrong answer.
+The aim is that the p99 of `depots` rises by at most a quarter while old blobs move and are read. Three nodes, each with four hard disks, served 8,000 requests/s on 32 cores of their own, in stages of 8 s. Twelve clients read 393 MB of old blobs throughout. No request failed or had a wrong answer.
 
 | what was moved | p99 on SSDs | in the next stage | in the one after |
 | --- | --- | --- | --- |
 | every blob, after 1 s | 5.76 ms | 6.14 ms | 18.43 ms |
 | the same again | 5.38 ms | 5.89 ms | 7.42 ms |
+| only the old blobs, by tier | 9.47 ms | 13.31 ms | 10.24 ms |
+| the same again | 6.02 ms | 9.22 ms | 7.30 ms |
 
-**The last stage missed the aim in both runs.** By then each node had moved over 900 MB, so the workload's own documents were on hard disks too. The old blobs were then read in 13 ms at the median, and 239 ms at most.
+**The aim has not been shown to be met.** In the first two runs the last stage missed it. By then each node had moved over 900 MB, so the workload's own documents were on hard disks too. The old blobs were then read in 13 ms at the median, and 239 ms at most.
+
+In the other two, the p99 rose by 41% and 53% while the blobs moved, and by 8% and 21% afterwards. The host was busy then, and the warm-up stages, which had no moves, differed from the next by as much: they had 6.27 ms and 8.06 ms.
 
 Two earlier runs on a busy machine showed nothing. In the second, two stages with no moves had a p99 of 451 ms and 6.9 ms, and one with moves had 26 ms.
 
