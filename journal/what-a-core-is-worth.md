@@ -104,3 +104,11 @@ a0cc1faf ran by turns with 09bcc07a, which has these changes, [the lines](lines-
 | they join at 120 µs only while the machine is not crowded; two runs | −0.2% ±1.8; +1.2% ±1.4 | −0.2% ±2.6; −2.0% ±1.9 |
 
 So both changes help `rows` too, and its lower rate in those pairs is unexplained. It may be noise. The last switch gave `depots` +1.8% ±1.5 at 110,000/s and −1.7% ±1.6 saturated. It was one condition in `joinBacklog`, and is in no commit.
+
+## Against 0.8.0
+
+82e5cbd1 ran by turns with 5490dd96, with default settings and the newer generator for both. [The manual](../docs/performance.md#the-main-job) has the table.
+By the medians a saturated request costs 0.79 of what it did, and one at 90,000/s costs 0.73. The earlier comparison gave each node eight processors, and its figures are not comparable with these.
+
+**The writes' p99 at 90,000/s did not improve.** It was 25, 28 and 26 ms, against 22, 57 and 27, though the host took under 2 s from each run of the new build and nothing was retried. Reads were at 6 ms.
+That five runs of six, of two builds, fall between 22 and 28 ms suggests one cause outside the processors, such as [the disk's slow spells](swamped-disks.md). These runs did not record the disk, so that is a guess.
