@@ -1,6 +1,6 @@
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: build run lint quick check check-packages test repeat test-slow test-root test-open-bugs test-open-bugs-long test-kubernetes test-proxies conformance models simulate mutations browser scale lab fleet reference bench release
+.PHONY: build run lint quick check check-packages test repeat test-slow test-root test-open-bugs test-open-bugs-long test-kubernetes test-proxies test-commands conformance models simulate mutations browser scale lab fleet reference bench release
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -58,6 +58,9 @@ test-kubernetes: build ## Install the Helm chart on a real control plane, and ru
 
 test-proxies: ## Put the configurations for HAProxy and nginx in front of a cluster. It needs both programs.
 	go test -tags scripts -count=1 ./test/proxies
+
+test-commands: build ## Run strake apply and strake certs renew again and again during strake chaos. FLAGS go to that.
+	python3 test/commands/run.py bin/strake $(FLAGS)
 
 models: ## Search the largest worlds of the models of reads and deadlines. Each takes up to 3 GiB.
 	go test -count=1 -timeout 0 -v -parallel 4 ./test/model/confirm -full

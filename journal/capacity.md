@@ -15,7 +15,7 @@ twice what it does on three, where 1.5 times was wanted, and that cluster misses
 | 30 | 734 | 8.9 | 23 | 349 |
 | 60, which could not keep up | 685 | 10.6 | 11 | 560 |
 
-At 300 requests/s a node, about the customer's rate, a request took 1,100 to 1,400 µs and 50 switches of thread. In a profile of that, over a quarter
+At 300 requests/s a node, about the main job's rate on 600 nodes, a request took 1,100 to 1,400 µs and 50 switches of thread. In a profile of that, over a quarter
 was Go waking threads that found nothing to do, a sixth was sending, a seventh was the journals, and 7% was Go's monitor thread. The commands
 themselves were 5%. So what grows is the number of times that something has to wake up, and the cure is to have requests meet.
 
@@ -100,7 +100,7 @@ run of `depots` with documents of 4 KiB, at 100,000/s on ten nodes, twice each:
 By turns with the commit before, three runs each of `depots` at 100,000/s: 187, 183 and 194 µs against 207, 200 and 211. p99 was 26, 176 and 18 ms against 885, 31 and 37. The host took 8 to 11% of the
 time in the first two pairs. Sixty nodes gained nothing, since their front-ends already had one processor each.
 
-**A regression that was mostly the order of the runs.** This round's builds had seemed to have twice the p99 of 711b7a7. The first run on a fresh virtual machine is the worst whichever build it is,
+**A regression that was mostly the order of the runs.** The newer builds had seemed to have twice the p99 of 711b7a7. The first run on a fresh virtual machine is the worst whichever build it is,
 because the host has yet to supply its memory: touching 4 MiB took 18 ms in a first run and under 1 ms later. After that, at 80,000/s, p99 was 12.3 and 11.0 ms against 11.0 and 9.2, for 5% more CPU.
 
 ## The floor pays the same

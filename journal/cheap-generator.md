@@ -45,3 +45,34 @@ A second profile had 60% of the time in the kernel, and no line of ours over 2%.
 **It is still late while it dials.** When all nodes were stopped for 100 ms at 35,000/s, it made nearly 4,000 connections at 55 µs each, and began requests 66 ms late at p99 in that second. In a second such stop, with most connections made, that was 15 ms. Dialling beforehand would hide the servers' cost of accepting, so it was left.
 
 The kernel's part, about 15 µs, stays while each request has its own write and its own read, as an SDK's does. Pipelining, or one system call for many sockets, would cut that. The first flatters the server, and the second delays the last request of each batch.
+
+## A second try
+
+We aimed for 20 µs, and **missed it: the generator still takes about 30 on 32 busy processors.** A profile there, at 110,000/s and 33 µs, shows what stands in the way.
+
+| part | µs |
+| --- | --- |
+| sending, with the server's side of TCP | 11 |
+| receiving and polling | 3.5 |
+| making, signing, parsing and checking, and the sockets' own code | 12 |
+| the loops, their spinning, and waking threads | 6.5 |
+
+The first two are the least that one request to a connection can cost here. Reaching 20 would need the other two to fall by two thirds, and no function of ours has over 2% of the profile but copying and comparing the data.
+
+| change | what it gained | kept |
+| --- | --- | --- |
+| Requests are [sent together](sending-together.md). | 4 to 5% at a fixed rate, and nothing when saturated | yes |
+| Memory for clients that pile up is prepared for as many as there may be, and not always 1 GiB. | Touching it was 11% of a saturated profile of 4 s. It happened once, so it inflated short runs most. | yes |
+| Each processor reuses the connection that it read last (cc6afac2). | −0.4% ±1.9 and 0.0% ±1.6 | no |
+| The expected text and the partition key's state are fetched ahead (the same commit). | −1.0% ±1.7 and −0.3% ±1.6 | no |
+| Its loops join at once. | 8 to 12% dearer, and no more requests | no |
+
+**Whole runs do not show those gains.** On three cores at 45,000/s, near the servers' limit, the generator of 78625918 took 49, 35 and 33 µs, and this one 33, 35 and 32, by turns. The first of those runs fell behind.
+
+**An open loop now has an eighth of its rate in clients,** if that is over 4,096 and its limit on files allows. With 4,096 at 150,000/s, a disk's stall of 45 ms left reads no client, and their waits were charged to the cluster.
+We feared that the new connections would do more harm, and tried it in proportion. At 25,000/s every sync took 50 ms longer, twice for 0.3 s. These are two runs each, and no request failed.
+
+| p99, ms | 1,024 clients, which fill in 40 ms | 4,096, of which 2,500 were used |
+| --- | --- | --- |
+| row reads | 135, 113 | 16, 22 |
+| row writes | 180, 168 | 135, 131 |

@@ -66,6 +66,22 @@ These are single runs of 14 s at three times an owner's load, three labs at a ti
 
 One run of `overload`, on 12 nodes and for 10 s, had a goodput of 74%. It was void, since the host was 75% busy.
 
+## Pauses that pass
+
+[On 600 nodes](where-the-time-goes.md) two thirds of the slowest requests' time was a wait for credit. Some owners held all their ranges' requests for 0.3 to 0.7 s while their round trips took 13 ms, just as their hosts began to take a quarter of their time.
+A review lasts 20 ms, and with 200 routers it may have only one or two echoes. So one pause of the owner, or one slow router, cut the budget by up to three quarters, and it grew back slowly. Jitter is learnt only while little is in flight, which is after such a collapse.
+[Ten machines](sharing-packets.md#two-more-questions-for-real-machines) had shown nothing, since there nearly every request carries an echo, and the comparison left out the stalls.
+
+The model reproduces it with 200 routers, a fifth of them slow, a link of 40 MB/s that is a tenth used, and an owner that stops for 2 to 60 ms at a time. These are the milliseconds at 2,000 requests/s, over six seeds.
+
+| the budget is cut | p99 of the wait for credit | the longest | p99 of the request | the tests of narrow links |
+| --- | --- | --- | --- | --- |
+| at the first late review, as before | 271 | 758 | 309 | |
+| once the delay has lasted for 100, 200 or 400 ms | 0 | 0 | 141 | Several fail. At 400 ms packets queue for 1.5 s. |
+| **once it has lasted for 150 ms, unless the server has had a standing queue within a second** | 0 | 0 | 141 | All pass, and two more shapes with jitter. |
+
+With ten routers the old rule held no request for over 85 ms. The test of this fails on 20 shapes of 40 without the change, and on none with it. The price is that a surge on a narrow link gets its first cut 150 ms later.
+
 ## What is left
 
 The first four were taken up in [a later entry](surge-placement.md), which has newer figures.

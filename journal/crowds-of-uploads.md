@@ -29,3 +29,20 @@ The owner also remembers since when an upload has waited that it had to refuse, 
 
 The last line is the price. A first version allowed a slowdown of 1.3, against a mean of eight samples. It missed the tests' first bounds on 4 and 5 shapes of 40; the second test's bounds were then eased too.
 A run on real machines is the only test of the whole; see [the runs](full-size.md). The p99 of puts of 16 MiB was not examined.
+
+## Ranges that stayed on stolen machines
+
+In [the eighth run](where-the-time-goes.md), with 32,000 uploads in flight, 25 of 250 clients still gave one up after a minute. We first blamed the kept turns, which a range loses when it moves, since each of the ten that we followed had moved once.
+But eight of those owners' machines showed the larger cause. Seven lost 40 to 60% of their time, and their ranges served 0.2 to 2 uploads a second where the mean was 9, for 25 to 60 s. The three whose history we read had been called strained before the first upload.
+Only busy ranges leave such a machine, and that meant five requests *served* a second. So the slower the owner, the longer it kept its ranges. The other rule, which moves any range with a queue, needs a server with room, and all had queues.
+
+A range whose queue has stood for a second now counts as busy. `TestARangeThatServesLittleLeavesAStarvedMachineIfItsRequestsQueue` fails without that. Its first two versions passed without it too, since that other rule moved the range.
+In the next run 6 clients gave up an upload, and we did not follow those. Turns are still lost in a move, and a refused upload has still crossed its front-end's link.
+
+## Why half of the attempts are refused
+
+In the tenth run no client gave up an upload, but 378,000 attempts of 689,000 were refused, and the front-ends took in 722 GB for 322. The filling keeps 32,768 uploads in flight, and the cluster stored about 4,800 a second. So the mean upload must wait 6.8 s, and a request may wait for 7.
+Every range that is slower than the mean therefore has more uploads than its queue can hold. Its owner refuses those at once, since they could not end in time: that was 89% of the refusals that were logged. The filling's client tries again after 20 ms, with the whole body.
+
+The refusals cost 400 GB on the clients' links and the front-ends', beside the 1,600 GB that the blobs themselves need. So the filling could gain a fifth at most. Azure's SDKs pause for far longer before a retry, and would waste less.
+An owner could hold such a refusal until the deadline, which would slow any client's retries, but every front-end would keep the bodies in memory meanwhile. We changed nothing, and did not measure either.

@@ -60,3 +60,33 @@ The configuration's `format` is fixed at 9. Nodes spread the highest that they h
 
 `make test-kubernetes` uses the real control plane, and a stand-in for the kubelet. With DNS 8 s behind, and clients that never retry, 1,821 and 2,201 writes in two runs, and as many reads, had no failure while all ten pods were replaced.
 Removing a node failed 4 requests and 1, since the node stops before the Service knows. The first run failed at its last step, because the stand-in had not noticed that finished pods are deleted at once.
+
+## Attempts to break it
+
+An independent trial followed the manual on real processes, once for each row. Every node ran from a read-only mount, with `--data-dir` and `--state-dir`. One site had seven racks, a firm's intermediate authority, and a master key from a command. Its account came from the manual's own file for `strake apply`.
+Python's SDKs stored blobs, rows and messages with a marker, and read them back after the steps. No byte was wrong. No data directory had the marker, an account's key, the master key, a webhook's URL or a private key.
+
+| What was done | What happened |
+| --- | --- |
+| The seven scripts of the first trial were run. | None showed its fault. |
+| Certificates were renewed at both sites, a coordinator was replaced at each, and they were renewed again. Every node of one site was then killed and started. | All held, and so did the link. |
+| A node was added and another removed, while blobs were coded and replicated. | The same. |
+| The sites failed over and back, and the file was applied at both each time. | The secondary was left alone but for its issuer, and the primary had nothing to change. |
+| The coordinators were rebuilt. | The link went on, and the file changed nothing. |
+| A backup was restored into a third cluster, and the file was applied. | It brought back the keys, the issuer, the grant, the webhook and the copy source. |
+| The file was applied first, and the backup restored afterwards. | The restore was refused, and said why. The chart does just that, so its page now gives the order. |
+| A cluster of 0.8.0 was upgraded node by node, and each node came back with a read-only folder. | It stayed healthy. The file was refused until the finalize, and then gave an existing account its keys and settings. |
+| The configurations for HAProxy and nginx were run. | Both passed. |
+| The chart was to make a backup, and to link a second site. | **Neither could be done.** The operator's pod could mount no place, no key and no other cluster's directory. `operator.volumes` mends that. |
+| A pod of a linked site was removed. This was found by reading, while the chart's test was extended. | **The other site would [forget its only URL](bugs/shared-url-forgotten.md).** |
+| Both sites showed clients a certificate of the firm's. | **[Nothing was replicated.](bugs/own-certificate-stops-link.md)** |
+| The chart lost all its coordinators' volumes, and was rebuilt. It then restored a container, and failed over and back. | No request failed during the rebuild, and both sites had every blob. `make test-kubernetes` now does all that. |
+| The apply file was saved in 29 ways, a key set in 22, and a key, a URL and a master key in 10 each. | None was misread. An empty apply file passed as "nothing to change", an issuer's mistakes had the line of its table, and a wrong type was explained in Go's names. Those three are mended. |
+
+These pairs were tried only on real processes, and not in the simulation. Applied files and renewed certificates [have since met the faults of `strake chaos`](installing.md#commands-during-faults). A chart with `tls.httpsSecret` or seven racks was not run.
+
+That trial also found the master key beside a coordinator's data by default. [It has been moved](encryption.md#where-the-key-lies).
+
+`strake certs renew --valid-for 2d` leaves a warning, even under a firm's authority. Each certificate is dated a week back for slow clocks, so a quarter of its life is over two days. That is left, since which of two certificates is the later goes by that date.
+
+The pods still share one certificate. A StatefulSet mounts the same Secret in each, so keys of their own would have to be drawn in the pod and certified by something that knows which pod asks. That is a service of its own, and was left out.

@@ -52,4 +52,4 @@ their tickets, which is one more secret to hand out and rotate. We left it.
 ## One connection for both directions
 
 It would halve the connections only between nodes that both own ranges, and most now own none or have connected long before. It would also tie a node's own calls to
-the state of its port, which the `firewall` fault shows to fail separately. We did not build it. Where every server owns ranges, as with the customer's data, connections still grow with the cluster.
+the state of its port, which the `firewall` fault shows to fail separately. We did not build it. Where every server owns ranges, as with 300 TB of data, connections still grow with the cluster.

@@ -38,6 +38,21 @@ What was built gives the master key to the coordinators alone. Nobody can read o
 
 The price is that extents' keys cross the network, in the clear under `--no-tls`, where the data and the accounts' keys do too.
 
+## Where the key lies
+
+The key was to lie on no data disk. But a node must run from its folder and the binary alone, and then has its data in that folder. At first the manual only [said so](bugs/key-beside-data.md).
+
+| Option | Why not |
+| --- | --- |
+| Have `init` write an absolute `data_dir` | Scripts for 0.8.0 expect the data in the folder, and two clusters on one machine would share a directory. |
+| Refuse a key on the file system of the data | It stops every machine with one disk, and every cluster that is tried on one machine. |
+| Give each coordinator only a share of the key, of which a majority makes the whole | This alone would protect a machine with one disk and no key service. But no coordinator could lead before it had asked the others, and a rotation, a replacement and a rebuild would each need a rule for shares. The folder's other secrets would stay on the disk. It was not built. |
+| Move only the key, as a systemd credential | That is a copy made at the start, so a rotation would need a restart. The first account's keys would stay among the data. |
+| Have the unit give `--data-dir` | It would silently override an operator's own `data_dir`, and the node would write its access log in `/etc`. |
+| **Put the folder in `/etc/strake`, and start a relative `data_dir` from `--state-dir`** | Built. `/var/lib/strake/NODE` has the same files as before, less the secrets, so an existing node moves by moving those. |
+
+The price is that `strake certs renew` no longer replaces a packaged coordinator's `issuer.pem`, which has a key and lasts ten years. The chart needed no change, since its key is in a Secret. `strake up` keeps the key in DIR, outside every data directory: it has one directory and is for development.
+
 ## Backups
 
 The plan copied ciphertext, and so made a restore need the master key. A firm that loses a site often loses that with it. `ReadStored` now decrypts, and gives the blocks that a plain cluster would hold. The backups' format did not change, and a backup without `--key-file` is in the clear, as it was.
@@ -85,6 +100,7 @@ A wrong guess: the command first accepted a coordinator that had the new key any
 - Every simulated cluster is encrypted, but for those that begin at format 8. A quarter of the seeds rotate and rewrite amid the faults. Each searches its disks, and the plain ones show that the search finds what it looks for.
 - `strake chaos` rotates every 15 s. With seven racks and erasure coding it passed after 10 rotations, and with two sites after 18.
 - `test/operations` plants markers, and searches after a removal, a rebuild, and a restore under another key.
+- Nine mutations break the cipher, the keys and the rule that a missing key is not damage. Two needed new tests, of a reader's reports and of a manager's lead. Eight were seen to fail their package's tests. The ninth, a backup of ciphertext, is left to the tests of backups, and has not been run against those.
 
 ## Attempts to break it
 

@@ -71,7 +71,7 @@ The lab gives 1.39 for 100 MiB and 1.37 for 576 MiB. Its extents hold a few mega
 
 In the lab the queue is at the three sources, whose links held packets for up to 34 ms, since each builder's window allows only for itself. So each replica now serves its data fragments in turn.
 In virtual time that cut the longest wait at a source from 89-118 ms to 42-71, but the lab's runs do not establish a gain. The cause on loopback, where 25 processes share 8 cores, was not established.
-Six hundred busy nodes run 18 conversions at once, so about 150 MB/s: over twice the customer's peak of uploads, and three weeks for a backlog of 300 TB. Idle or half-full nodes are not paced.
+Six hundred busy nodes run 18 conversions at once, so about 150 MB/s: over twice the main job's peak of uploads, and three weeks for a backlog of 300 TB. Idle or half-full nodes are not paced.
 
 **Repair of a lost rack**, in the lab's scenario `fragments`. Each lost byte needs twelve to be read.
 

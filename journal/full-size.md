@@ -1,5 +1,7 @@
 # The main job at full size, on real machines
 
+**Eleven runs on 600 nodes found no wrong answer, and none passed.** [The last](#the-eleventh-run), of the final build, was void, and would have failed on the p99 of the surge alone. Its 200 machines [saturate](#the-highest-rate) at a little over 200,000 requests/s.
+
 ## The questions
 
 One machine of 32 cores holds 200 nodes at a few thousand requests a second, behind a switch of our own making. It leaves three questions that only more machines can answer.
@@ -312,7 +314,7 @@ These are from the leader's log and the slowest traces. The log's times are plac
 | --- | --- | --- |
 | 12 s | 2.1 s | A machine began to lose 46% of its time. Its owners' requests waited for credit for about a second before their ranges left, and it was called strained 0.4 s after that. |
 | 15 s | about 2 s | The surge. Its three ranges were split within 1.5 s, into 20, 10 and 32 parts, where the sixth run took up to 6.5 s. None was moved whole. One part, of documents, kept downloads waiting for up to 6 s, until it was split again at 25 s. |
-| 42 s | 3.8 s | The three nodes of one machine had queues and served far less than they had, and their ranges were moved within a second. Three hot parts on another machine were split again just then. We did not find why that took 3.8 s. |
+| 42 s | 3.8 s | The three nodes of one machine had queues and served far less than they had, and their ranges were moved within a second. Three hot parts on another machine were split again just then. [The traces later showed](gaps-at-full-size.md) that the third node kept its busiest range for a second longer. |
 | 85 s | 5.4 s | **The lost rack's ranges piled up.** All had new owners within a second, but 154 of them went to only 29 servers. One got nine, seven of them parts of the surge. It kept requests waiting for credit until they had been moved off again, one or two at a time, over 4.6 s. |
 
 The last is a fault of ours that small clusters hide. A successor is named when an owner becomes overdue, and a rack's thirty servers do that one after another. Each choice knew nothing of the earlier ones, and so took the same lightest server.
@@ -336,10 +338,182 @@ The cap of a fifth was always reached, since over a fifth of the machines lost a
 Of the moves that served through their commits, 216 took over 0.1 s from there or over 0.5 s in all. Their medians were 72 ms for the commit, and 77 ms for the open, which includes the stop. The splits' medians were 0.48 s to prepare, and a stop of 0.14 s to yield, 0.09 to commit and 0.06 to open.
 So a split stopped its range for no less than a change did in the sixth run, though on worse machines.
 
+## The eighth run
+
+One machine cannot show what a tunnel, a stolen processor or a leader with 600 nodes costs. So the question for the seventh run's layout is where the time goes, in the filling, in a request and in the repair,
+once the generators [ride out a stall](honest-load.md#a-stall-must-not-sicken-a-generator). It also shows whether counting a range against its standby ends the gap of 5.4 s after a rack is lost.
+
+This was f3a961e8, and took 189 core-hours. **It broke no limit of the judge's, but was void,** since the hosts took 26 to 36% of four generators' time in some phase. Both checkers passed, no request failed, and no range failed over without a fault.
+No generator collapsed, and none was late without having been robbed. The reference program's p99 was 279 ms, so the limit was lax again, and the surge met it with nothing to spare. With the robbed generators it would have failed, on p99 in two phases and on the gap.
+
+| from | p50, ms | p99 | the gap | p99 of all twenty | their gap | CPU a request | splits and moves | failovers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 25 | 129 | 2.2 s | 258 | 2.2 s | 1,072 µs | 32 | 0 |
+| the hot depot | 25 | 557 | 2.8 | 590 | 2.8 | 1,073 | 211 | 0 |
+| the stalled owner | 25 | 172 | 3.3 | 160 | 3.3 | 1,065 | 164 | 5 |
+| the lost rack | 31 | 336 | **3.6** | 1,606 | 7.9 | 1,139 | 223 | 142 |
+
+The gap in the third row is again the lost rack's. The aims of 2 s, 300 changes and 500 µs were all missed, with 3.6 s, 630 and 1,093. About 220 owners served over 100 requests/s. [Where the time went](where-the-time-goes.md) has an entry of its own.
+
+## The ninth run
+
+The changes since the eighth have met only models and small clusters: [credit that outlasts a pause](credit.md#pauses-that-pass), [crowds of uploads that leave stolen machines](crowds-of-uploads.md#ranges-that-stayed-on-stolen-machines),
+[the balancer's answers to the gaps](gaps-at-full-size.md), and a cheaper path for requests. The question for the same layout is what they do to the gap, the slowest 1%, the changes and the cost.
+
+This was f1ad83e1, and took 178 core-hours. **It failed, on a gap of 7.9 s and on the lost rack's p99, and was void too.** Both checkers passed, no request failed, and no range failed over without a fault.
+Five generators lost over a quarter of their time, and are left out. A sixth began requests late for some seconds of the last phase, and is not. The reference program's p99 was 168 ms, so these machines were quieter than the eighth run's, and some of the gains below may be theirs.
+
+| from | p50, ms | p99 | in the eighth run | the gap | p99 of all twenty | CPU a request | splits and moves | failovers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 23 | 96 | 129 | 1.0 s | 5,112 | 999 µs | 49 | 0 |
+| the hot depot | 25 | 246 | 557 | 3.3 | 5,898 | 994 | 105 | 0 |
+| the stalled owner | 24 | 152 | 172 | 2.0 | 1,245 | 969 | 104 | 3 |
+| the lost rack | 27 | **385** | 336 | **7.9** | 688 | 1,027 | 90 | 82 |
+
+The column of all twenty is mostly one generator, which lost half of its time and fell 13 s behind. There were 348 changes, against 630, and a request cost 998 µs, against 1,093. About 165 owners served over 100 requests/s.
+Before the loss of the rack, p99 passed 300 ms in 6 seconds of 85, and in the eighth run in 23. In the filling, 6 machines gave up an upload, against 25.
+
+**The long gap came 20 s after the loss, as the repair began.** Every generator met it, for 5.5 s or more. This is from the leader's log and the machines' counters.
+
+| at | |
+| --- | --- |
+| 53 s | A server's requests queued, and its nine ranges were moved away. Its host took under a tenth of its time. But its machine was three quarters busy at 9,000 packets a second, where others are at 17,000, so it seems simply to have had a slower processor. |
+| 62 s | It was called healthy again, and was now empty. |
+| 86 s | It got seven of the lost rack's ranges, and two more from a limping machine. It coped. Its machine had been three fifths busy even without them. |
+| 105 s | The repair added 35 to 80 MB/s to another machine, whose owners served 3,100 requests/s. Round trips there rose to 0.4 s, and its ranges were moved. **Two hot ones went to that same server.** |
+| 106 s | It replayed them in 0.9 and 1.7 s, and then served as few as 229 requests/s of over 2,000. |
+| 108 to 112 s | Three light ranges were moved off it first. The two hot ones left only 5 and 6 s after they had been sent. |
+
+So there are three faults, none of them mended. Placement goes by a server's own load and its machine's stolen time, and does not see that a machine is nearly out of processor time. A range that has just been moved is slow to move again, probably because it must rest. And three repairs on one machine can overload an owner there before their paces notice.
+
+## Generators that are not robbed
+
+The last two runs were void for their generators, and no host steals from our own machine. So the question for about thirty machines is what a generator's stolen share depends on: its load, its number of cores, or its host, and for how long a measurement of it holds.
+
+Fourteen machines ran the reference program for seven generators of four cores and seven of eight, at four rates in turn, for 20 s each. That took 8 core-hours.
+
+| requests/s at each generator | 3,000 | 1,000 | 5,000 | 3,000 again |
+| --- | --- | --- | --- | --- |
+| % stolen from five generators of four cores | 0 to 3 | 0 to 3 | 0 to 8 | 0 to 5 |
+| from the other two | 6, 16 | 13, 9 | 2, 14 | 3, 12 |
+| from five of eight cores | 0 to 1 | 0 to 1 | 1 to 3 | 0 to 2 |
+| from the other two | 17, 46 | 8, 25 | 22, 21 | 20, 29 |
+
+**It depends on the host.** We had meant to use more generators with less load each, or larger ones. But the two most robbed had eight cores and were under a fifth busy, and a fifth of the load spared them little. More generators would only be more chances for one to be robbed.
+A machine kept its kind for the two minutes, so the cure is a better choice among more spares. The choice had rested on the step `reference` alone, three minutes before the load. It now adds a machine's worst 15 s in the filling, which ends just before the load, and in which the hosts are busiest. The judge is unchanged.
+
+## The tenth run
+
+The question for the ninth run's layout is whether placement that sees a busy machine ends its gap of 7.9 s, and whether the best 20 of 50 generators stay sound. One machine has neither slow hosts nor a repair that fills a tunnel.
+
+This was 2e6825fb, and took 191 core-hours. **It failed, on the surge's p99, and was void too, since ten generators of the twenty were robbed.** Both checkers passed, no answer was wrong, and no range failed over without a fault. No request of the other ten generators failed.
+The reference program's p99 was 360 ms, the worst yet. So the limit was lax, and the surge missed it all the same.
+
+| from | p50, ms | p99 | the gap | p99 of all twenty | CPU a request | splits and moves | failovers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 22 | 121 | 0.9 s | 2,884 | 964 µs | 55 | 0 |
+| the hot depot | 29 | **1,114** | 5.0 | 7,078 | 1,025 | 221 | 0 |
+| the stalled owner | 28 | 217 | 3.7 | 18,874 | 985 | 228 | 3 |
+| the lost rack | 32 | 221 | 2.9 | 25,690 | 1,016 | 155 | 83 |
+
+- **The ninth run's gap did not recur,** and the repair raised p99 from 115 to 213 ms.
+- **The hot rows were split only 2.7 s into the surge,** against 0.9 s in the ninth run. The split was decided after 0.35 s, but its owner took 1.8 s to prepare and 0.5 s to yield. That range had 7,379 of the phase's 9,600 slowest traces, and its host took only a tenth of its time.
+- There were 662 changes, and over 400 of them left strained machines.
+- **The better choice of spares did not help.** One generator had lost 4% under the reference program and 1% in the filling, and then lost 54 to 66%. Half of the fifty had eight cores. Four of the ten of those that were chosen were robbed, and six of the ten with four cores.
+  So the small cluster had misled us: within a large one, a host's state does not last for minutes.
+
+## Generators whose processors never halt
+
+The tenth run's generators lost up to five cores' time while they used two, and its idle spares lost little. So time seems to be stolen whenever a halted processor must be woken. The question for 29 machines is whether a machine that never halts loses less, and begins its requests sooner.
+
+The reference program ran at 56,000 requests/s for 100 s. Every machine had a thread on each processor that only spins, in the class `SCHED_IDLE`, which yields to any other thread. Those threads ran in every other ten seconds. That took 6 core-hours.
+
+| of fourteen generators | halting | spinning |
+| --- | --- | --- |
+| % stolen | 3 to 61 | 8 to 11, and 18 at the one that had lost 61 |
+| how many lost over a quarter in their worst ten seconds | 10 | none, though that one lost 25% |
+| p99 of their lateness, ms | 0.5 to 15 | 3.6 to 12 |
+| the p99 that they measured, ms | 131 to 168 | 135 to 164 |
+
+**Most of the theft is the wait to be woken.** A machine that spins loses much the same share on every host, probably because its host holds it to its allotted cores and counts its own work for it against those. That costs a generator on a quiet host about 8 ms of lateness at p99, and leaves the reference program's p99, and so the limit, as it was.
+The fourteen storage machines went from between 1 and 34% to between 12 and 15%. **In a real run only the generators and the checker spin.** Strake is meant to ride through uneven machines, so evening those out would ease the test.
+
+## The eleventh run
+
+Two changes have met no real machines: an owner that stops at once for a split's flush, and a change that counts against its target from its start. The question is whether the final build then passes, with generators that never halt.
+Only this many machines can also show the highest rate that they hold, so the survivors are then offered more.
+
+This was b41838e9, the final build, and took 189 core-hours. There were 30 generators of six cores, of which 20 offered load. **It was void, and would have failed on the surge's p99.** Both checkers passed, no request failed, no answer was wrong, and no range failed over without a fault.
+The storage machines' hosts took 6% of their time, against 14 to 18% in the three runs before, so some of the gains below are theirs.
+
+| from | p50, ms | p99 | the median generator's p99 | the gap | p99 of all twenty | their gap | CPU a request | splits and moves | failovers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 34 | 129 | 125 | 1.7 s | 156 | 2.1 s | 1,023 µs | 25 | 0 |
+| the hot depot | 35 | **590** | 516 | 2.8 | 1,180 | 7.1 | 1,024 | 85 | 0 |
+| the stalled owner | 33 | 229 | 104 | 3.0 | 287 | 3.3 | 1,002 | 55 | 5 |
+| the lost rack | 37 | 172 | 125 | 2.6 | 184 | 2.6 | 1,024 | 49 | 60 |
+
+It was void for two reasons.
+
+1. **One generator was robbed all the same.** It lost 36% of its time in the surge, after 9% under the reference program. The other nineteen lost 11 to 18% in every phase, and began requests 10 to 18 ms late at p99. So spinning took the robbed generators from ten to one.
+   It probably also added about 10 ms to the median, which the front-ends timed at 18 ms as before. The 29 machines had suggested 2.
+2. **The judge had no figure for the reference program, by a fault of the test.** That program's nodes stop 2 s after their load. Some writes were still waiting then, probably behind one slow machine, so up to 57 of each generator's 150,000 requests failed, at 29 generators of the 30. The judge believes no generator with a failed request.
+   Their p99 was 111 to 152 ms, with a median of 127. The limit would have been 254 ms, which three phases met and the surge did not. The nodes should stay until a roll call says that every generator has finished. That is not mended.
+
+| the aim | the sixth run | the eleventh | |
+| --- | --- | --- | --- |
+| p99 within twice the reference program's | 295 to 1,180 ms | 129 to 590 | missed in the surge |
+| a gap of 2 s | 6.8 s | 3.0 | missed |
+| no failover without a fault | 3 | 0 | **met** |
+| 300 changes | about 1,700 | 214 | **met,** on quiet hosts |
+| 500 µs a request | 1,170 | 1,017 | missed |
+
+**The surge's p99 is its first three seconds.** Its four first splits ended 0.8, 1.4, 2.0 and 2.2 s into it, and three of them took 0.7 to 0.9 s to prepare, against 1.8 in the tenth run. In those seconds about 75,000 requests took over 300 ms, and a phase of 30 s may have 45,000 over its limit.
+Two fifths of the load wait while the hot ranges are split, so to pass, those ranges must be served again within about a second. Only the ninth run did that.
+
+The longest gaps, in the stall, were at one generator whose attempts timed out at many front-ends while it lost only 12% of its time. We suspect its link, which the judge does not examine. Fourteen of the nineteen had no gap over 2.2 s.
+
+## The highest rate
+
+The 190 machines that were left were then offered more, with new data and no fault, by 28 generators. Each rate had a ramp of 10 s, a warm-up of 10 s and 20 s of timing. That took 63 core-hours. **Neither rate was held.**
+
+| offered | completed | p50 | p99 | the gap | splits and moves | packets/s from the median machine | how busy it was |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 150,000, in the calm above | 150,000 | 34 ms | 129 ms | 1.7 s | 25 | 10,100 | 55% |
+| 225,000 | 203,000 | 2.4 s | 9.7 s | 24 s | 739 | 15,000 | 69% |
+| 300,000 | 218,000 | 8.4 s | 17 s | 31 s | 667 | | |
+
+No answer was wrong, and both checkers passed each time. At 300,000 the generators fell so far behind that they never sent 5% of the requests.
+
+**So these machines saturate at 200,000 to 220,000 requests/s,** and the highest rate that they hold lies between 150,000 and that. Half of them were then between 69 and 74% busy, which is where a tunnel's one thread stops. A tenth had next to no work, probably since they were strained.
+The figures are a lower bound. Every generator was at its limit of 10,000 requests in flight, and short of connections, so slow ranges held up others' requests. The ramp was also too quick for the balancer, which was still splitting.
+
+**The leader's link filled too.** At 225,000 it sent 17,000 packets a second, and the lead changed twice, the first time because the leader found its own links slow. Three failovers followed with no fault, one of them because a split's commit was dropped. So under overload a change of leader can still stop a range.
+
+## A million requests/s, and 2,000 nodes
+
+Neither has been run. These are the eleventh run's costs, multiplied. A completed request cost the same at 203,000 a second as at 150,000, so we assume no saving from batches.
+
+| | measured at 150,000/s | a million would take | on each of 600 machines |
+| --- | --- | --- | --- |
+| the nodes' processors | 1,017 µs a request | 1,020 cores | 1.7 cores |
+| packets sent | 12 a request | 12 million a second | 20,000 a second |
+| bytes sent | 22 KB a request | 22 GB/s | 37 MB/s |
+
+- **Machines like these** carry 750 requests/s each and saturate at about 1,100, so it would take 1,330 of them. Their tunnels, with the interrupts, take half as much again as the nodes. With real network cards, 600 machines of four cores should have room.
+- **One queue cannot be split.** The hot depot's busiest draws 2,600 requests/s now, and would draw 17,500. The busiest owners here served about 3,000, though one served 11,000 for a moment in the surge. That depot would need about seven times as many queues, or owners on quicker machines.
+- **The surge would be harder,** since its ranges would need about 160 parts in place of 25, within the same second. That is the part that fails now.
+- **The leader** used 1.1 cores, and sent 12,900 packets and 12.6 MB a second, for 600 nodes. In proportion, 2,000 need 3.8 cores and 43,000 packets. If the changes grow with the cluster, and each goes to every node, the packets could reach 140,000. A tunnel carries about 17,000, so the coordinators need real network cards, and eight cores.
+  With 5,000 simulated nodes and 379,000 extents, the leader of 49a4516c used 1.86 cores at rest, and a standby took over in 0.77 to 0.99 s.
+- **Open files** were 2,100 at the median node and 3,700 at most. In proportion that is 12,000, within the 65,536 that we advise.
+
 ## What is left
 
-- No run on 600 nodes has passed. [The entry on the test](honest-load.md) says what it still lacks.
-- The gap of 6.8 s that held only row writes has no explanation, and did not recur on ten or thirty machines, where no write waited for a flush at all. By reading, a range that is paced earns no tokens while its flush waits for those of its server's other ranges, and a range with forty sorted runs takes no write until a compaction ends. Either would release all its writes at one instant.
+- No run on 600 nodes has passed. The surge must be split within about a second, and preparing a split at a saturated owner still takes most of that.
+- The test's reference program stops too soon, and one generator in twenty was robbed even though it spun. A valid run needs that fault mended, and luck or generators on hosts of their own. [The entry on the test](honest-load.md) says what else it lacks.
+- A change of leader under overload failed three ranges over.
+- No rate between 150,000 and 225,000 was tried, and no run had a machine for each node.
+- The sixth run's gap of 6.8 s, which held only row writes, has no explanation, and has not recurred. By reading, a range that is paced earns no tokens while its flush waits for those of its server's other ranges, and a range with forty sorted runs takes no write until a compaction ends. Either would release all its writes at one instant.
   An owner now logs which of these holds a range's writes, once that has lasted 0.5 s.
-- Under a crowd of large uploads, some still fail.
-- The first five large clusters and the small one took about 1,220 core-hours.
+- Under a crowd of large uploads, [half of the attempts are refused](crowds-of-uploads.md#why-half-of-the-attempts-are-refused). In the eleventh run one machine of 236 gave an upload up.
+- The first five large clusters and the small one took about 1,220 core-hours, and the clusters since the ninth run about 470.

@@ -6,13 +6,13 @@
 
 The balancer meant to use only as many servers as the load needs, but that only governed where it sent ranges. Nothing ever emptied a server, so 586 of 600 owned some of the load in the sixth large run.
 [On ten machines](sharing-packets.md), at 7,500 requests/s, a request cost 887 µs with 30 owners, 743 with eight and 640 with four, and p99 fell from 21 ms to 15. Four owners had 1,900 requests/s each.
-An eighth of 600 servers have 2,000 each at the customer's peak, which is under a third of what saturated an owner there.
+An eighth of 600 servers have 2,000 each at the main job's peak, which is under a third of what saturated an owner there.
 
 ## Options
 
 | option | why, or why not |
 | --- | --- |
-| Empty every spare server | The customer has 10,000 ranges, most of them nearly idle. Their data is better spread, and moving them gains nothing. Not built. |
+| Empty every spare server | A cluster of 300 TB has 10,000 ranges, most of them nearly idle. Their data is better spread, and moving them gains nothing. Not built. |
 | Gather at once | That is hundreds of flushes and cold caches together, for a gain that is never urgent. Not built. |
 | **Move only ranges with over 3% of a share, from the lightest servers first, within [the budget](budget-for-changes.md)** | Chosen. It stops when a quarter more servers are in use than are needed. It fills a server to one share, and relief begins at 1.3, so the two do not undo each other. |
 
@@ -37,3 +37,21 @@ So a machine now takes another's place only while it loses over 35%. That is no 
 All the ranges of a strained server go to one other. Gathering fills to 0.9 of a share, and moves a range only once in 3 s.
 
 The model of the large run then made 69 changes, of which 52 gathered. The 1,200 ranges took 472 moves and under 40 minutes to reach 95%. The model has no strain, so the first two changes have only unit tests.
+
+## Loading scattered it again
+
+[The seventh large run](full-size.md#the-seventh-run) began with 300 ranges on 75 owners, and had 1,300 on 250 by its timed part. We had blamed the splits for queues. The leader's log shows two causes.
+The loader writes one depot after another, so each range is hot for a second or two. That made 71 splits of rows for a share, at 300 to 1,000 requests/s, and then 69 of documents for a queue, about ten ways each. Parts went on queueing at 50 to 130 requests/s, so their owners were hardly the limit.
+
+`TestLoadingDataDoesNotScatterTheLoadThatFollows` gives the model such a loader, and queues.
+
+| 306 ranges became | after the rows | after the documents |
+| --- | --- | --- |
+| before | 723 | 1,340 |
+| the recent parts of all splits for queues are at most 96, or a fifth of the servers | 723 | 862 |
+| that, and new load gets 5 s to pass unless its server has three shares | 494 | 633 |
+
+Past that pool a range still gets a part for each share that it is offered, and at least two, so a surge during a load is answered, though more slowly. The run's surge needed 62 parts.
+The 5 s apply only to clusters of over 80 servers. On 24 they put off a surge's split by a report, which `TestASplitWhoseOwnerSaturatesMeanwhileGivesEachPartAServer` noticed, and there is little to scatter over.
+
+We could not tell a loader from a surge by its queue: the loader's ranges were offered 1.0 to 1.9 times what they served, and the surge's rows 1.7. Merging afterwards would cost a change for each part.

@@ -101,3 +101,17 @@ Their victims were not the nodes with most traffic.
 - Large clusters needed [rules of their own](probe-storms.md).
 - A node that adds less than 20 ms, or pauses for less than 40, is left alone. So is one that limps while it is really overloaded.
 - The rules for a range that is stuck on a live server, and the stream manager's second of doubt after a failed command, are still separate.
+
+## A limp just after another fault
+
+In [one check](checks-at-format-9.md), an owner whose processors were stolen was called limping only after 7 s, while a rack was down. For 10 s after any node is ejected or dies, a node in another rack must be slow in 10 intervals of 12, and not in 5.
+An owner that is slow only part of the time may not reach that until the 10 s are over. The manager's virtual time shows it, with ten servers whose probes take 60 ms in some of the intervals. These are the seconds until the range left, in three runs each.
+
+| slow in | with no other fault | a second after another server was killed | likewise, and it serves a sixth of its load |
+| --- | --- | --- | --- |
+| every interval | 1.3 to 1.6 | 2.6 to 2.8 | 1.1 to 1.4 |
+| three quarters of them | 1.3 to 1.5 | 2.8 to 3.3 | 1.1 |
+| half | 2.3 to 2.6 | **9.3** | 1.1 to 1.3 |
+
+We left it. That patience is what keeps a dead node's heirs from being ejected in turn. The last column shows that an owner at which requests queue loses its ranges without any verdict, and a [starved machine](strained-machines.md) does too.
+Neither of those rules applies while all nodes are on one machine, as they were in that check.

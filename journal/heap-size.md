@@ -23,3 +23,15 @@ Each row is one run of 36 s at 120,000/s with the hot depot, on 32 processors, w
 One run each does not prove that the smaller heap keeps up better. It does show that the further collections cost nothing that we can see, in time or in a typical second's p99. They had become cheap since [the cache went into slabs](memory-stalls.md#garbage-collections).
 
 Small heaps keep their higher percentages, so that garbage may always reach 96 MiB, and about 384 to 768 on the way up.
+
+## What had been tried for slow collections
+
+At 82e5cbd1 [the slowest seconds](idle-cores.md) had seemed to be garbage collections. Prototypes on eight cores of a busy virtual machine could not reproduce that: at 22,000 requests/s, a second with a forced collection was no slower than any other.
+The slow seconds followed the host instead. In one run, writes had a p99 of 17 ms in the seconds when it took under 0.4 cores, and of 39 ms when it took over 0.8.
+
+With about the same live heap, marking lasted 8 to 18 ms under 256 clients, and 21 to 36 ms under 4,000. So we infer that a backlog makes a collection slow, and not the other way round.
+
+| idea | result |
+| --- | --- |
+| Move memtables and caches off Go's heap. | It was not built. They hold no pointers already, and a whole marking took about 20 ms of processor time. |
+| Turn off marking on idle processors, and assists. | Requests were no quicker, and marking lasted twice as long. |

@@ -36,17 +36,26 @@ It is a pure function of the machines' records, and `TestVerdicts` has a row for
 It stores real blobs, so its answers are checked too. Its keys are uniform, where the old one's were skewed, so the figures of the two may differ. The judge takes the median of the sound generators, so that one slow machine excuses nothing.
 
 **A generator is sick** if, in any phase, over a quarter of its time was stolen, or the p99 of its lateness was over half the reference program's p99. In the sixth run, generators that lost about a quarter fell behind. The half is a guess: a fixed number of milliseconds would be too loose on
-quiet machines and too tight on noisy ones. Neither limit has met real machines. A sick generator's latencies and failed requests are left out, its wrong answers are not, and the others are judged, so a run can be both failed and void.
+quiet machines and too tight on noisy ones. Neither limit has met real machines. A robbed generator's latencies and failed requests are left out, its wrong answers are not, and the others are judged, so a run can be both failed and void.
 
 **Being at the limit of requests is not a sickness.** The limit is ten seconds of them, so only the cluster can fill it, and the waits then fail the run. At full size that allows 75,000 connections a generator, which we have not tried.
 
-**Each machine traces its own front-end** throughout, and keeps the fifty slowest requests over 100 ms of each phase. It also counts its processors' time and its TCP segments.
+**Each machine traces its own front-end** throughout, and keeps the fifty slowest requests over 100 ms of each phase. It also counts its processors' time and its packets.
 
 We rehearsed on loopback, with five nodes, three coordinators, three generators and a spare, at 900 requests/s for 30 s on a busy machine. The reference program's p99 was 15.4 ms, and Strake's was 10.5 and 8.4 ms in the first two phases.
 The run failed in the other two, with 606 and 524 ms. That is right for so small a cluster, where one stalled node holds a fifth of the requests.
 A second rehearsal had the nodes of 0.8.0, and we stopped one generator for 1.5 s. The judge named it, called the run void, and still failed the same two phases, with 623 and 606 ms against 8.4.
 
 **A large cluster has more room.** A rack is 5% of the ranges and of the front-ends, so it touches about a tenth of the requests, and in a phase of 45 s a stop of 4.5 s would delay 1% of them. But the stalled owner of a hot range, and writes whose replicas were in the rack, add to that.
+
+## A stall must not sicken a generator
+
+In the seventh run a generator had about 350 requests in flight, and as many connections. The surge stopped two fifths of its requests for about a second, and each that waited needed a new connection.
+Handshakes were limited to two for each listener, but 200 front-ends have 600 listeners. Generators that stayed under 4,200 requests in flight recovered within two seconds. Those that passed 7,000 took up to six, or never did.
+
+- **A generator now opens its connections during the ramp,** enough for two seconds of its requests or 45% of its descriptors. At full size that is 9,000. It uses each at least every 17 s, so that no server closes it, and replaces those that it loses.
+- **It begins at most 800 handshakes a second in all.** A request that finds no connection waits for one, and that wait counts from when the request was due. So a long stall of one range can delay others' requests, which errs against the cluster.
+- **Only stolen processors take a generator out of the figures.** A generator that was late still makes the run void, but its latencies, failures and gaps are now judged too, since the cluster may have caused them. The report also gives the table for all generators.
 
 ## A roll call
 
@@ -78,6 +87,5 @@ The last run's times mean little, but its log shows a fault of Strake's: **the h
 - The lab's pauses do not appear in `/proc/stat`, so a node that reports its steal will see only its own lateness there.
 - The lab has no `depots` after a crowd of uploads, which is what left 2,614 ranges, and no resignation at each step of a change.
 - Of the sixth run's causes, the lab has shown only the harm of one stolen machine. The forgiving, the resignation and the needless splits are still to be reproduced, and the gap of 6.8 s in row writes is unexplained.
-- A stall of the cluster can make a generator late, or collapse it, and the judge then leaves that generator out. [The seventh run](full-size.md#the-seventh-run) probably lost thirteen of twenty so.
 - A generator that was sound under the reference program can still fall sick later.
-- The judge's limit on the gap is 5 s, and it only shows how the run stands against the aims of 2 s, 300 changes and 500 µs. Its count of packets includes those of a tunnel, and was 50 to 60 a request on our machines, where loopback gives 13.
+- The judge's limit on the gap is 5 s, and it only shows how the run stands against the aims of 2 s, 300 changes and 500 µs.

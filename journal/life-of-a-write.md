@@ -2,7 +2,7 @@
 
 **Each attempt at a write carries a deadline on its owner's own monotonic clock, which is checked under the lock that orders the log. The deadline is counted
 from a lower bound on when the request reached the front-end's machine, and one attempt lives for about a second.**
-[guarantees.md](../docs/guarantees.md#the-life-of-a-write) says what that gives a client.
+[guarantees.md](../docs/reference/late-writes.md) says what that gives a client.
 
 ## The problem
 

@@ -11,6 +11,27 @@ Its test had a busy node, which a log [no longer leaves](bugs/full-windows.md). 
 Since 4ec3250f the rules have been run one at a time, until one check noticed. Rules 4 to 24 ran at 3ab27b36, and rules 1 to 3 at 2b0e7ce8. All were noticed, but one had first to be fitted to the code again.
 Rule 9 ran again at 7120567e, where one of its 20 went unnoticed: the collector overlooks writes since its snapshot. The scenario that had noticed it depends on timing. `TestAnExtentStaysIfAWriteRefersToItDuringTheScan` now places that write exactly, and notices it.
 
+Three mutations of a range later ran into their time limits: a write is spared by the name of its first key alone, reads see what is not durable, and a replay does not notice outbox entries. That package's tests take 160 s on busy cores, one after another, and the test for the first of those three is the 113th.
+So a mutation may now have a hint, which names a test that is tried before any other. With theirs the three were noticed in 13, 10 and 9 s, compilation included. Those with no hint are tried first.
+
+## The release
+
+All 268 were started at b41838e9, each until one check noticed it. Twelve cores ended 260 in about 20 minutes, and 258 of those were noticed.
+One of the other two no longer built, since the test that fits mutations to the code compares only their text. It has been fitted again, and is noticed. The other failed within a second for a reason that we did not record, and was noticed when it was run alone.
+
+The last eight passed their own packages' tests, and queued for the simulation's scenarios, which run one at a time. Meanwhile we tried them by hand.
+
+| broken so that | result |
+| --- | --- |
+| rows expire by the calendar alone | A test in another package notices it, and is now its hint. |
+| a retained log goes with its owner's release | 24 random seeds notice it. |
+| a logged write is reported as not applied; partition servers obey a deposed manager; a hedge skips the records that are in flight | **Not yet noticed.** The scenarios that noticed them before no longer do. |
+| a program that hears no clocks reads by stamps; a read is answered though a pause may have ended its signature; a build completes the index of another container of the name | **Not yet noticed.** Each has a test of its own, which passes with the mutation. Another check may now cover the same case, but we have not shown that. |
+
+A trial of those among the six that touch ranges, with 24 random seeds each, was cut off after 70 s. So **262 of 268 are known to be noticed.** The six are gaps in the tests, and no sign of a fault in the program.
+
+## The table at b11e9be
+
 | rule | broken so that | random runs, of 50 | scenarios and model | the package's own tests |
 | --- | --- | --- | --- | --- |
 | 1 | two syncs acknowledge a record | 46, *writes resume* | `TestAFrontEndGoesRoundItsCutLinkToAnOwner` and 6 more | `TestStories` |

@@ -146,7 +146,7 @@ These have since been tried, and gained little: [one loop for rejected commands,
 
 1. Cure [the seconds in which the disk falls behind](swamped-disks.md), which are most of the tail. That entry also explains the retries on 32 cores.
 2. Let small blobs share syncs across ranges, and keep documents on the loops. They are 10 to 13% of the time of `depots`.
-3. Shorten a write, whose median is mostly two group commits in a row and the round trip for clocks. Remove the round trip only if the model passes with restarts, old disks and hedges. Dropping it once caused [overdue-write](bugs/overdue-write.md).
+3. Shorten a write, whose median is mostly two group commits in a row and the round trip for clocks. That round trip [has to stay](clocks-beside-appends.md).
 
 ## Tests
 

@@ -37,3 +37,11 @@ These were weighed on paper. Only the last was built, and its speed was not meas
 - Splitting the lock separated "the range serves" from "the queue is emptied". The state must change first: a request that is offered in between then either sees the new state or is in the queue when it is emptied.
 - One reading of the clock served both deadlines and the timing of flushes. That was harmless until deadlines moved to a clock that jumps, so the pipeline now takes two clocks.
 - A mutation went on matching its text after a change that left it an unused variable. The quick test of mutations does not compile them.
+
+## Packages for what is off the way of a request
+
+The parts had stayed in one package, which grew to 6,900 lines, and a reader could not tell which files a request passes through. Five packages now take a third of that: `maintenance`, `backups`, `sites`, `guards` and `records` (328e882d).
+None knows of a job. Maintenance sees the commit pipeline through an interface of seven methods, and a paced write through one of three. One comment, in `commit.go`, follows a write through what is left.
+
+The commit pipeline stayed, since it reads many of a job's fields. So did the checks that sites and recoveries add to a commit, which must run under its lock.
+The move added about 290 lines. The tests of maintenance need whole ranges and so stayed too, which makes that package export some thirty names for them alone.

@@ -82,6 +82,46 @@ That run failed the judge, with 57 ms in the phase of the lost rack against the 
 Real links have more room than these tunnels. 44 MB/s is 3.5% of 10 Gb/s, and a piece of 256 KiB holds such a link for 0.2 ms, well within the 1 ms that a ping is allowed. A rack's thirty nodes take 10.6 Gb/s each way from its uplinks.
 Each disk must read and write 88 MB/s together. Here the sources read from the page cache, so that was not measured, and neither was a repair of more than a minute. In the scheduler's model a repair gets 88% of a quick disk, but a fifth of one that carries 100 MB/s, so a node with hard disks needs five of them or more.
 
+## With the repair turned on and off
+
+In [the eighth large run](where-the-time-goes.md) the median node copied 5 MB/s and the best tenth over 25, and the machines that ended last were those with stolen processors. A disk has one pace, which a slow source holds down for all its copies.
+So a node that is slow or strained is now a source only once the other replicas are busy. That was not measured by itself.
+
+The p99 above compares different minutes of machines whose theft varies. One machine cannot settle it: the lab's `rack` gave 86 MB/s at 1.96 times the p99 in a run that was void, since our machine was busy, and an earlier run was too short for the repair.
+So the question for ten machines with one node each is how much a repair lengthens p99 when it is turned on and off every 0.6 s, at its own pace and when held near the 44 MB/s that are needed.
+
+This was f9cb6439 with a switch of a few lines, which is in no commit. Each node held 9 GiB, and the load was 2,500 requests/s of `depots`. We killed two nodes, let that repair end, and killed two more. No request failed.
+
+| the pace | MB/s for a node that was copying, while repair was on | typical p99 | with repair off | so the repair multiplies p99 by | and the median by |
+| --- | --- | --- | --- | --- | --- |
+| as it is; seven of eight survivors copied | **54** (48 to 65 in spans of 8 s) | 133 ms | -17% ±34 | **1.2**, and at most 2.05 | 1.2 |
+| never over 52 MB/s; six survivors | 32 (17 to 42) | 119 ms | -17% ±21 | 1.2, and at most 1.6 | 1.2 |
+
+**So at 47 MB/s for each survivor, which mends 45 TB in 28 minutes, p99 was about 1.2 times as long.** The evidence is weaker than that sounds. These machines were the noisiest yet: the generator lost 10 and 23% of its time, and began requests 50 ms late at p99.
+That widens the interval until it reaches twice, and it also hides the harm. The repair added about 25 ms to p99, as it had added 22 to 30 in the runs above, where the quiet p99 was 23 to 30. **On a cluster with a p99 under 25 ms and links like these tunnels, a repair would still double it.**
+Only a link with room, such as 10 Gb/s, should do better, and for that we have the arithmetic above and no measurement.
+
+The cap lost two fifths of the rate and showed no gain, since a pace that swings is below its cap most of the time. So the pace is unchanged. Repair cost the nodes about 1.6 cores for 380 MB/s, with TLS at both ends, or a fifth of a core for each survivor.
+
+## On machines with steady theft
+
+Varying theft spoilt every comparison of p99 above, and [machines that never halt](full-size.md#generators-whose-processors-never-halt) lose a steady share. So one question for ten such machines, with one node each, is what a repair does to p99 there. The other is whether such a generator stays sound under `depots` at 7,500 requests/s, before 200 machines depend on that.
+
+This was 2e6825fb, on machines of six cores with 8 GiB on each node. The generator was sound, with 9% of its time stolen and requests begun 9 ms late at p99.
+
+**Both runs on that cluster failed the judge, by a fault of the test.** The second began while the checker was still reading back the first, and its machines got the first run's answer to their roll call. So they lost their rack 44 s early, and the first run's checkers waited at its stopped front-ends. Their other checks passed.
+The first run also missed the limit on p99, with 57 and 61 ms against the reference program's 27 at a third of its rate. The second has no checker's record. A roll call now names its run.
+
+The load of 2,500 requests/s still covered nearly all of the repair, and a minute after it. No request failed.
+
+| | MB/s for each of eight survivors | p50 | p99 |
+| --- | --- | --- | --- |
+| during the repair of 18.7 GB, which took 52 s | **45**, and 36 to 62 once it had sped up | 18.9 ms | 47 ms |
+| afterwards | | 15.4 | 40 |
+
+**At that rate 570 survivors mend 45 TB in 29 minutes, with p99 1.2 times as long.** That agrees with the runs above, and this time each second's p99 was steady. But there is no margin on the rate, and spinning raised the quiet p99, which flatters the ratio.
+With three nodes to a tunnel, the final build repaired 4.3 MB/s for each survivor, which would take five hours. Real links and disks that are read for half an hour remain a matter of the arithmetic above.
+
 ## Why this
 
 A median ignores the jitter that closed the window. A base that is measured in a common pause does not creep up as other nodes' repairs add to the queue. And a rate sets the number of packets: at most 100 pieces a second until they reach 256 KiB, and 40 pings.

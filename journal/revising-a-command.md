@@ -24,6 +24,9 @@ The router gives a failure its type once, as it comes off the wire (`partition.P
 - Hooks in the request, for the router to call, would have to be called by every other executor too. The object layer's model is one, so the loop would have been written twice.
 - `Place` is also used over a bare router, by backups and imports, so its loop cannot move into the front-end.
 
+We looked at this once more, and left the three loops. The front-end's loop keeps state for each command, which a hook in the router would have to find on the heap or in a pool.
+Moving only the guard's renewal into the router would leave two loops, copy one into the model, and put a look-up of the catalog inside a command's own time limit. `Catalog.With` is a fourth, around whole requests, for a name that has been made anew.
+
 The frames from `Place.Execute` to `Router.Execute` fell from 3,776 bytes to 1,672. Half of the router's had been a temporary copy of one composite literal.
 
 ## What each change gained

@@ -12,7 +12,7 @@ These are of 7212533, but for the quick machine's. `strake up --racks 20 --nodes
 | 600 nodes at 8,000/s | 2,695 | 16.6 | 16.9 |
 | 600 nodes at 15,000/s, on a machine about twice as quick (5f015b2) | 1,322 | | 3.8 |
 
-Over two fifths of that CPU is spent with no requests at all, so the ratio would be lower at the customer's rate. A node had 128 connections, its clients' included.
+Over two fifths of that CPU is spent with no requests at all, so the ratio would be lower at the main job's rate. A node had 128 connections, its clients' included.
 
 **The three failures**, as below, at the 6,000 requests/s that the slower machine can carry. No request failed, all the checker's checks passed, and its longest gap was 1.0 s.
 p99 was about 11 ms before the hot depot, and at most 56 in any second of it. The stalled owner cost one second of 426 ms, and the rack one of 467. Its 414 MiB were repaired within the run, which is too little to time.

@@ -58,4 +58,18 @@ An owner of 2,000 requests/s needs eight times the credit of one with 250. So do
 
 The waits for credit had come in a few single seconds, mostly at an owner that had stalled or whose host had taken over half of its time. Note too that the same load cost 640 µs on one set of machines and 842 on another.
 
-And the surge on ten machines is 3,000 requests/s, which saturates no owner. Thirty are the fewest on which it does, so one run on those must show whether gathered owners survive it, before 200 are borrowed.
+And the surge on ten machines is 3,000 requests/s, which saturates no owner. Thirty are the fewest on which it does, so one run on those must show whether gathered owners survive it, before we use 200.
+
+## Fewer front-ends
+
+[On 600 nodes](where-the-time-goes.md) a request is 12.4 packets from the storage machines, and the reference program's is 5.7. A front-end there sends an owner about three requests a second. So no two share a packet, and TCP must acknowledge nearly every answer by itself, which by arithmetic is two packets in twelve.
+
+We gave 48 nodes on loopback pairs as sparse, with TLS, 4,000 requests/s and data in memory, on twelve quiet cores. These are the nodes' µs and context switches for each request, in runs of 7 s on one cluster. Nodes on one machine do not use TCP, so we have no count of packets.
+
+| | 48 front-ends | 4 front-ends |
+| --- | --- | --- |
+| 24 owners | 1,230 and 1,323 µs; 23 and 24 switches | 1,086 and 1,066 µs; 22 and 21 |
+| 3 owners | 974 µs; 17 | 801 µs; 14 |
+
+A twelfth of the front-ends saves a sixth, an eighth of the owners a quarter, and both 37%. **We did not try fewer front-ends on 600 nodes.** A tunnel there carries about 18,000 packets a second, and a front-end sends about five for each request. So a machine could front no more than about 2,000 requests/s, and each pair would still be too sparse to share anything.
+The same limit holds an owner to about 3,000 requests/s. Gathering and fewer front-ends both need real network cards, on which an operator can choose the second with `strake init --frontends-per-rack`.

@@ -103,6 +103,50 @@ Blobs of 16 MiB, with 32 clients and half of them puts, ran three times each for
 
 So the rate and the median are better, and the slowest puts are still slower. Each p99 is nearly the worst of about 110 puts.
 
+## What stands between a put and its targets
+
+The targets later became 750 µs and a p99 of 50 ms. **Both are still missed, and the work below changed nothing.** All runs had 32 cores and 128 clients.
+
+**The p99 is the disk's.** While the disk is quick it takes 1.2 GB/s, and a second has 5,400 to 7,600 puts with a p99 of 26 to 72 ms, mostly under 40. After some seconds of that it falls into [a spell](slow-spells.md), and takes 350 to 430 MB/s.
+A put writes at least 208 KB, so a spell allows about 2,000 a second, and 128 clients then wait for 64 ms on average. No order of work can give those a p99 of 50 ms.
+
+| one run each, of af75d70c | puts a second | µs a put | p99, ms | KB written for a put |
+| --- | --- | --- | --- | --- |
+| 12 s, mostly quick | 6,322 | 1,065 | 80 | 212 |
+| the next 12 s, in a spell | 1,544 | 2,665 | 172 | 274 |
+
+**The processor time has no large part to remove.** These shares are from a run of 1,475 µs a put, which was partly in a spell. They come from two profilers, and overlap.
+
+| | share |
+| --- | --- |
+| all system calls | 54% |
+| of them, switching threads | 20% |
+| syncs | 10% |
+| writes to the page cache | 8% |
+| MD5 | 6 to 9% |
+| copies in the program, checksums and encryption | 6% |
+
+From 1,065 µs, the target needs 30% less. That is all the syncs, the page cache and MD5 together.
+
+The commit "Try larger groups of blobs, later copies and no wait between rounds, behind switches" has three more tries. The first two shared one run of 40 s, which was in a spell for over half of its time.
+
+| switch | CPU a put | puts a second | median | p99 |
+| --- | --- | --- | --- | --- |
+| `big-groups`: up to 1,100 KiB | −1.6% ±3.5 | −2.0% ±4.0 | +4.2% ±3.6 | +4.9% ±6.3 |
+| `one-turn` for a server | +0.5% ±4.1 | −3.6% ±4.9 | +6.5% ±4.7 | +8.9% ±5.2 |
+
+We had expected fewer syncs to be cheaper. They were not, and puts waited longer.
+
+The third, `late-copies`, lets extents waste what their range wrote in 10 s, and not in 3. In a spell the benchmark replaces its blobs more slowly, so the collector begins to copy just when the disk can least afford it. These are two pairs of runs in spells, each with the switch second.
+
+| | puts a second | µs a put | p99, ms | KB written for a put |
+| --- | --- | --- | --- | --- |
+| 3 s, as it is | 1,586; 1,619 | 1,636; 1,591 | 225; 279 | 269; 267 |
+| 10 s | **2,220; 2,187** | 1,304; 1,283 | 111; 109 | 208; 209 |
+
+**It gains, and was not kept.** It helps only a range that replaces all its blobs within about 40 s, as this benchmark does and the main job does not. It also makes every range slower to give space back after a burst, and that was not tested on full clusters.
+A real load of that kind would justify it. It is one constant, `latestSpan`.
+
 ## Left
 
 In the second sitting with turns, gets ran at 36,048 a second (276 µs) against 29,376 (325), and in the noisy rounds at 24,602 and 24,353 against 31,034 and 15,987.

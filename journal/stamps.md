@@ -1,5 +1,7 @@
 # Stamps and the deadline clock
 
+One part of this [has been reversed](bugs/overdue-write.md): every write now waits for the replicas' clocks.
+
 **The router confirms a read by asking the log's replicas for their stamps beside it. Deadlines go by a clock that every frame carries, and a write waits for the replicas' clocks only if another
 write to its partition key is in progress.** [The manual](../docs/design/requests.md#stamps) describes both. They replace the replicas' leases, the takeover's wait and its replay in two stages, witnesses, and four detectors of pauses.
 

@@ -64,6 +64,14 @@ A machine that is on probation but beyond the cap now counts as busier by twice 
 Two more changes are from reasoning. A silence on such a machine must last half a second longer to be believed, since a host's pauses can pass 300 ms and its idle ranges would fail over.
 And a starved owner that does not answer the order to get ready within a second has its range stopped, as any slow owner does, where it would have been asked again for ever.
 
+## At the cap, on 200 machines
+
+In [the seventh large run](full-size.md#the-seventh-run), 248 of the 261 times that a machine became strained it had been so before. Half of the 211 moves for strain left such a machine, so it had been given ranges while it was beyond the cap.
+So had 92 of the 162 failovers' heirs been strained, and all 36 servers that piles were spread to. The penalty of twice its loss halved in 30 s and never passed the 1.1 shares that bringing in an empty server costs, and neither gathering nor a pile heeded it.
+
+A machine now counts as losing a quarter for all of its probation, and five times that while servers can be spared, in every choice of an owner. Machines still take turns at the cap, but should have no busy range to lose.
+We did not raise the cap. The machines were half busy, and emptying 80 of 200 would have left the rest at over 80%.
+
 ## Changed tests
 
 `TestASlowServerLosesItsRangesAndGetsNoneBack` wanted a recovered server to have a range again within a minute. It now wants none for 59 s, and one within 10 s more.

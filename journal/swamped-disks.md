@@ -132,12 +132,10 @@ The journal also keeps a buffer of over 1 MiB now for as long as its batches nee
 
   A put makes about 1.1 such writes, so the best of these saves a tenth of it, and makes its first read cold. Puts of 64 KiB from 128 clients ran at 5,959 a second on twelve cores, at 1,308 µs and with a p99 of 38 ms, in one run of 5 s.
   That is 1.3 GB/s, so we infer that the p99 of 80 to 94 ms in longer runs is the disk's. The target of 750 µs stays missed.
-- **A write without the round trip for clocks.** It took 0.9 ms of a write's 6.3 at 100,000/s, and 3 ms at its p99. Its model still lacks restarts, old disks and hedges, and its rule for takeovers is not built.
+- **A write without the round trip for clocks.** It took 0.9 ms of a write's 6.3 at 100,000/s, and 3 ms at its p99. [Its model fails](clocks-beside-appends.md) once machines may restart.
   It would not shorten an episode. Having the router send its witnesses' clocks to the owner would save one hop of the two, and keep the order of writes, but a paused owner would again [take an overdue write](bugs/overdue-write.md).
 - **Two of a journal's writes in flight.** It would save half of a sync, but replay tells a torn batch from a lost one by there being only one.
 
-## What is left
+## What came next
 
-1. Write fewer fresh blocks: reuse the files of deleted extents, as the journal reuses segments, and see whether discards make blocks fresh again. That can help only a cluster that deletes. What one keeps has to be fresh.
-2. Try fewer and larger writes in a spell, since 1 MiB at a time got about half as much again.
-3. Run ten minutes with deletes on a quiet machine, with `--explain`.
+[A later probe](slow-spells.md) found what the limit is, and that it falls on old blocks as much as on fresh ones. That entry also tries larger writes, and explains the long runs.

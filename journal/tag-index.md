@@ -2,7 +2,7 @@
 
 ## The problem
 
-Find Blobs by Tags filtered a listing. One match among 10 million blobs took 32 s on a busy machine, and the customer's 1.2 billion were estimated at 40 minutes. The scan was never stale, and that had to stay so.
+Find Blobs by Tags filtered a listing. One match among 10 million blobs took 32 s on a busy machine, and the 1.2 billion of a 300 TB cluster were estimated at 40 minutes. The scan was never stale, and that had to stay so.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Verdicts at format 8
 
-An independent check listed 239 promises of the brief and the manual at 4ec3250f, and held a246c4dd against them. A second one repeated a part of that at e58a640f, and a third at 60ea8d72, which is the final program.
+An independent check listed 239 promises of the requirements and the manual at 4ec3250f, and held a246c4dd against them. A second one repeated a part of that at e58a640f, and a third at 60ea8d72, which is the final program.
 These verdicts are about 60ea8d72, where 210 promises count as kept, 27 as broken, and 2 were not checked.
 
 *Kept* means only that the runs named tried the promise, or the part that is named, and did not break it. Many rest on one short run.
@@ -111,7 +111,7 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 - **[Sites](../docs/reference/sites.md):** The Last Sync Time waits for events. `unlink` and `promote` tell the other site. `link --discard` spares the last primary, and `link` replaces the secret. A command that does not fit the states changes nothing. A secondary has its primary's run time.
 - **[Access](../docs/operations/access.md):** A token that lacks a group takes that group's roles from its holder's delegation keys.
 
-## B: The brief
+## B: The requirements
 
 | id | promise | verdict | evidence | rests on |
 | --- | --- | --- | --- | --- |

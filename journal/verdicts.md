@@ -1,6 +1,6 @@
 # Verdicts on the promises
 
-This is everything that Strake's brief, design and documents promised at commit ee19a51, listed by someone who had written none of its code.
+This is everything that Strake's requirements, design and documents promised at commit ee19a51, listed by someone who had written none of its code.
 The list is frozen: no entry is renumbered, reworded or dropped. Each promise is stated at its full strength, even where [a document](../docs/guarantees.md) narrows it.
 Only the last column changes when the check is repeated. At c4dfcef 79 were kept, and 46 were broken.
 [The tenth check](#the-tenth-check) is of later builds, in which many of those bugs have been fixed, but it did not judge each entry anew. [The known issues](../docs/known-issues.md) say which are still open.
@@ -20,7 +20,7 @@ The other four were added by 959d719, up to which only tests and documents chang
 - *leaderless* is a third, for copies and renames between ranges, slow downloads, keys and a quota, while no coordinator leads, two racks are stopped, or owners are cut off.
 - A name in italics is a scripted fault, each of which but *idle, then a rack* showed a bug at ee19a51.
 
-## The product's brief
+## The requirements
 
 | # | promise | at ee19a51 | latest verdict, and its evidence |
 | --- | --- | --- | --- |
@@ -77,7 +77,7 @@ The other four were added by 959d719, up to which only tests and documents chang
 | C2 | A write of unknown outcome gets `500 OperationTimedOut` or `500 InternalError`, and is applied at most once. | kept | kept: chaos `answers`, `outcomes`, `appends`; recorder `answers`, `queues` |
 | C3 | Appends from before a fence are kept or dropped for good before the next owner answers anything. | kept | kept: recorder `life`, `rows` |
 | C4 | Any 4xx was not applied, and was true of the state at one instant during the request. | broken: `refused-append` | kept: chaos `rows`, `blobs`, `leases`, `files`; leaderless; `TestARenameThatMayReplaceNothingCanBeFinishedWhereverItStopped`, `TestAPublicContainerIsNotCalledPrivateForWantOfItsAccount`. A refusal that follows a directory's 500 is true of its own attempt: see [`refused-halfway`](bugs/refused-halfway.md#limits) |
-| C5 | A write takes no place in a range's log if its client is seen to have hung up. | kept, as its document narrowed it | kept: chaos `life`; recorder `life`. Checked only as [the life of a write](../docs/guarantees.md#the-life-of-a-write) narrows it |
+| C5 | A write takes no place in a range's log if its client is seen to have hung up. | kept, as its document narrowed it | kept: chaos `life`; recorder `life`. Checked only as [the life of a write](../docs/reference/late-writes.md) narrows it |
 | C6 | A write takes no place more than 10 s after its last byte reached the front-end's machine, whichever process stalled. | kept, as its document narrowed it | **broken** by what is left of [`suspended-write`](bugs/suspended-write.md), if an owner and its replicas were all paused with their clocks (`TestAnOwnerThatWasPausedWithAllItsReplicasTakesNoWriteFromBefore`). These passed: chaos `life`; recorder `life`, `pipeline`, plan `stall`; `TestAWriteIsAsOldAsThePauseThatItWasHeldThrough`, `TestAnOwnerWhoseClocksBothStoodStillTakesNoWriteFromBefore`, `TestAPausedOwnerTakesNotEvenOneWriteBeforeTwoRacksHaveBeenHeard` |
 | C7 | A write that was answered 500 is never applied after one that was sent later and acknowledged. | broken: `delete-after-500` | **broken** by what is left of [`suspended-write`](bugs/suspended-write.md), since the late write of C6 may have been answered 500 (by reasoning). So may one whose owner alone was paused very briefly, if its witnesses are over 70 ms away (`TestAnOwnerThatWasPausedBrieflyTakesNoWriteThatWasGivenUpOn`, whose case of 70 ms passes). These passed: chaos `life`; recorder `life`, `names`; `TestADeleteThatFailsDestroysNoLaterWrite` |
 | C8 | A front-end answers a small request within 10 s, whatever has stalled behind it. | kept | **broken** by [`late-answer`](bugs/late-answer.md), if a front-end is short of processors or memory (`TestARequestThatWasHeldUpIsGivenUpOnWithinTenSecondsOfItsArrival`). Answers took up to 11.5 s in [the eighth check](#the-earlier-checks), and 11 s in [`many-nodes`](bugs/many-nodes.md#left). A front-end that was itself frozen is excused. These passed: chaos `answer-time`; recorder `answer-time` |

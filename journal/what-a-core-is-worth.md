@@ -112,3 +112,5 @@ By the medians a saturated request costs 0.79 of what it did, and one at 90,000/
 
 **The writes' p99 at 90,000/s did not improve.** It was 25, 28 and 26 ms, against 22, 57 and 27, though the host took under 2 s from each run of the new build and nothing was retried. Reads were at 6 ms.
 That five runs of six, of two builds, fall between 22 and 28 ms suggests one cause outside the processors, such as [the disk's slow spells](swamped-disks.md). These runs did not record the disk, so that is a guess.
+
+Three later runs of 5490dd96 at 90,000/s had 55, 31 and 98 ms. Their worst seconds had syncs of over 32 ms, with the generator at its cap of 4,096 requests in flight, while ordinary seconds had 9 to 14 ms. At 70,000/s it held the targets, with 13.3, 10.8 and 10.8 ms.

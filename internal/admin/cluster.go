@@ -21,6 +21,7 @@ import (
 	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/disk"
+	"strake/internal/membership/nodes"
 	"strake/internal/rpc"
 )
 
@@ -31,20 +32,23 @@ const (
 	// it serves yet, so that one that cannot start can still be asked why.
 	LayoutFile = "layout.json"
 
-	CAFile           = "ca.pem" // The authority that clients trust.
+	CAFile = "ca.pem" // The authority that clients trust.
+	// OwnCertificateFile is there if the front-ends show clients a certificate of the operator's.
+	OwnCertificateFile = "template/https.pem"
+
 	NodeCAFile       = "node-ca.pem"
 	OperatorCertFile = "operator.pem"
 	OperatorKeyFile  = "operator.key"
 )
 
 // Role is a job that a node does.
-type Role string
+type Role = nodes.Role
 
 // Roles.
 const (
 	Frontend    Role = "frontend"
 	Partition   Role = "partition"
-	Extent      Role = "extent"
+	Extent      Role = nodes.Extent
 	Coordinator Role = "coordinator"
 )
 

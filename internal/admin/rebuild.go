@@ -13,6 +13,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/membership"
 	"strake/internal/object/account"
+	"strake/internal/object/site"
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -29,33 +30,39 @@ const (
 	outdatedTimeout   = 2 * time.Second
 )
 
+// Recovery is what a Client does for a cluster whose coordinators have lost their state. None of it needs a leader.
+type Recovery struct{ *Client }
+
+// Recovery returns that part of the client.
+func (c *Client) Recovery() Recovery { return Recovery{c} }
+
 // ReadMirror asks every extent node for what it holds of the managers' state.
-func (c *Client) ReadMirror(ctx context.Context) (mirror.Finding, error) {
+func (c Recovery) ReadMirror(ctx context.Context) (mirror.Finding, error) {
 	return mirror.Read(ctx, c.Endpoint, c.extentNodes(ctx))
 }
 
 // ReadMirrorOfBranch is ReadMirror for nodes that may follow several branches. The ID may be empty.
-func (c *Client) ReadMirrorOfBranch(ctx context.Context, id string) (mirror.Finding, error) {
+func (c Recovery) ReadMirrorOfBranch(ctx context.Context, id string) (mirror.Finding, error) {
 	return mirror.ReadBranch(ctx, c.Endpoint, c.extentNodes(ctx), id)
 }
 
 // NextRecovery describes a recovery that follows every one that an extent node that answers has seen.
 // The coordinators that took part in the last one may all have lost their disks since.
-func (c *Client) NextRecovery(ctx context.Context) (membership.Order, error) {
+func (c Recovery) NextRecovery(ctx context.Context) (membership.Order, error) {
 	return mirror.NextRecovery(ctx, c.Endpoint, c.extentNodes(ctx))
 }
 
 // AllowRecovery has those coordinators go on from the best log that they can reach.
-func (c *Client) AllowRecovery(ctx context.Context, members []coordinator.Member, order membership.Order) error {
-	return tellEach(ctx, c, members, coordinator.AllowRecovery, order)
+func (c Recovery) AllowRecovery(ctx context.Context, members []coordinator.Member, order membership.Order) error {
+	return tellEach(ctx, c.Client, members, coordinator.AllowRecovery, order)
 }
 
 // FenceOldWriters follows a recovery that may have forgotten a log. The new leader fences too, but only the nodes that it reaches.
-func (c *Client) FenceOldWriters(ctx context.Context, recovery uint64) (unfenced []rpc.Node) {
+func (c Recovery) FenceOldWriters(ctx context.Context, recovery uint64) (unfenced []rpc.Node) {
 	return mirror.FenceWriters(ctx, c.Endpoint, c.extentNodes(ctx), recovery)
 }
 
-func (c *Client) extentNodes(ctx context.Context) (nodes []rpc.Node) {
+func (c Recovery) extentNodes(ctx context.Context) (nodes []rpc.Node) {
 	for _, n := range c.Cluster.Nodes {
 		if n.Has(Extent) {
 			nodes = append(nodes, rpc.Node{ID: n.ID, Rack: n.Rack, Addr: n.Addr})
@@ -70,7 +77,7 @@ func (c *Client) extentNodes(ctx context.Context) (nodes []rpc.Node) {
 }
 
 // callers names the extent nodes that have called the coordinators that answer, some of them several times.
-func (c *Client) callers(ctx context.Context) []rpc.Node {
+func (c Recovery) callers(ctx context.Context) []rpc.Node {
 	states := c.Coordinators(ctx)
 	callers := make([][]rpc.Node, len(states))
 	var asking sync.WaitGroup
@@ -86,7 +93,7 @@ func (c *Client) callers(ctx context.Context) []rpc.Node {
 }
 
 // StartedCoordinators is Coordinators, but waits a few seconds for a majority to answer, since an operator has often just started them.
-func (c *Client) StartedCoordinators(ctx context.Context) []CoordinatorState {
+func (c Recovery) StartedCoordinators(ctx context.Context) []CoordinatorState {
 	const startTime = 5 * time.Second
 	for deadline := time.Now().Add(startTime); ; {
 		states := c.Coordinators(ctx)
@@ -96,18 +103,22 @@ func (c *Client) StartedCoordinators(ctx context.Context) []CoordinatorState {
 	}
 }
 
-// LeastVersionOf returns partition.Tx.LeastVersion as it was in the state that was found.
-func LeastVersionOf(found mirror.Finding) (uint64, error) {
-	ordered, err := rangemanager.LeastVersionIn(found.State)
-	return max(ordered, (found.Order.Number-1)*coordinator.RecoveryStride), err
+// Rebuilt is what a rebuild installs beside the state that was found. The leader carries it out, so no interruption
+// leaves the accounts closed, or their links broken.
+type Rebuilt struct {
+	Decision account.Decision
+
+	// Lossless is zero unless every node was read. Otherwise one old disk could have hidden a loss, and two sites would differ unseen.
+	Lossless site.Lossless
 }
 
-// Rebuild makes the coordinators go on from the state that was found, and returns once one of them leads. If it is interrupted it
-// can be repeated. The decision about access is installed with that state, so no interruption leaves the accounts closed.
-func (c *Client) Rebuild(ctx context.Context, found mirror.Finding, choice account.Choice) (d account.Decision, err error) {
-	before, err := LeastVersionOf(found)
-	if err = cmp.Or(err, found.State.Replay(d.Apply)); err != nil {
-		return d, err
+// Rebuild makes the coordinators go on from the state that was found, and returns once one of them leads. If it is interrupted it can be repeated.
+func (c Recovery) Rebuild(ctx context.Context, found mirror.Finding, choice account.Choice) (r Rebuilt, err error) {
+	var earlier Rebuilt
+	ordered, err := rangemanager.LeastVersionIn(found.State)
+	before := max(ordered, (found.Order.Number-1)*coordinator.RecoveryStride) // The partition.Tx.LeastVersion of that state.
+	if err = cmp.Or(err, found.State.Replay(func(op coordinator.Op) error { return cmp.Or(earlier.Decision.Apply(op), earlier.Lossless.Apply(op)) })); err != nil {
+		return r, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
@@ -118,29 +129,35 @@ func (c *Client) Rebuild(ctx context.Context, found mirror.Finding, choice accou
 		}
 	}
 	if quorum := c.Membership.Current().Quorum(); len(members) < quorum {
-		return d, fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(members))
+		return r, fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(members))
 	}
 	if found.Order.Number > coordinator.MaxRecovery {
-		return d, fmt.Errorf("nothing was changed, since this would be recovery number %d, and the last is %d", found.Order.Number, coordinator.MaxRecovery)
+		return r, fmt.Errorf("nothing was changed, since this would be recovery number %d, and the last is %d", found.Order.Number, coordinator.MaxRecovery)
 	}
-	if err := checkMasterKey(ctx, c, members, found.State); err != nil {
-		return d, err
+	if err := checkMasterKey(ctx, c.Client, members, found.State); err != nil {
+		return r, err
 	}
 	found.Recovery = found.Order.Number
-	d = d.AfterRebuild(before, found.Recovery*coordinator.RecoveryStride, choice)
-	err = c.replaceState(ctx, members, found.Rebuild, found.Order, d)
+	after := found.Recovery * coordinator.RecoveryStride
+	r.Decision = earlier.Decision.AfterRebuild(before, after, choice)
+	ops := []coordinator.Op{r.Decision.Op()}
+	if choice == account.AsBefore && len(found.Unread) == 0 {
+		r.Lossless = earlier.Lossless.Then(before, after)
+		ops = append(ops, r.Lossless.Op())
+	}
+	err = c.replaceState(ctx, members, found.Rebuild, found.Order, ops)
 	if err != nil { // Some may be halted, and the cluster may need them. Those that miss this resume by themselves, later.
 		resuming, cancel := context.WithTimeout(context.WithoutCancel(ctx), resumeTimeout)
 		defer cancel()
-		_ = tellEach(resuming, c, members, coordinator.Resume, rpc.None{})
+		_ = tellEach(resuming, c.Client, members, coordinator.Resume, rpc.None{})
 	}
 	for err == nil && c.AwaitLeader(ctx) != nil { // A large state takes a while to load.
 		states := c.Coordinators(ctx)
 		if hasLostPermit(states, members) || wait.Sleep(ctx, retryPause) != nil {
-			return d, fmt.Errorf("the rebuild is not finished, so run it again once a majority of the coordinators is up: %s", ExplainLeaderless(states))
+			return r, fmt.Errorf("the rebuild is not finished, so run it again once a majority of the coordinators is up: %s", ExplainLeaderless(states))
 		}
 	}
-	return d, err
+	return r, err
 }
 
 // checkMasterKey fails if each of the members says that it lacks the state's master key, so that none could lead.
@@ -170,20 +187,20 @@ func hasLostPermit(states []CoordinatorState, allowed []coordinator.Member) bool
 	return able <= len(states)/2
 }
 
-func (c *Client) replaceState(ctx context.Context, members []coordinator.Member, rebuild coordinator.Rebuild, order membership.Order, d account.Decision) error {
+func (c Recovery) replaceState(ctx context.Context, members []coordinator.Member, rebuild coordinator.Rebuild, order membership.Order, ops []coordinator.Op) error {
 	incarnation := rebuild.Incarnation
 	if c.leaderIsOutdated(ctx) {
 		incarnation = 0 // They have the cluster's state and a leader, and must halt all the same.
 	}
-	err := tellEach(ctx, c, members, coordinator.Halt, incarnation)
+	err := tellEach(ctx, c.Client, members, coordinator.Halt, incarnation)
 	if err == nil {
 		err = c.checkStillLatest(ctx, rebuild, order.Known)
 	}
-	rebuild.State.Changes = append(slices.Clip(rebuild.State.Changes), coordinator.EncodeOps([]coordinator.Op{d.Op()}))
+	rebuild.State.Changes = append(slices.Clip(rebuild.State.Changes), coordinator.EncodeOps(ops))
 	encoded := wire.Marshal(rebuild)
 	for offset := 0; err == nil && offset < len(encoded); offset += rebuildPieceBytes {
 		piece := coordinator.Piece{Offset: offset, TotalBytes: len(encoded), Bytes: encoded[offset:min(offset+rebuildPieceBytes, len(encoded))]}
-		err = tellEach(ctx, c, members, coordinator.Install, piece)
+		err = tellEach(ctx, c.Client, members, coordinator.Install, piece)
 	}
 	if err == nil {
 		err = c.AllowRecovery(ctx, members, order)
@@ -191,13 +208,13 @@ func (c *Client) replaceState(ctx context.Context, members []coordinator.Member,
 	return err
 }
 
-func (c *Client) leaderIsOutdated(ctx context.Context) bool {
+func (c Recovery) leaderIsOutdated(ctx context.Context) bool {
 	status, err := stream.Status.CallWithin(ctx, outdatedTimeout, c.Leader, rpc.None{})
 	return err == nil && status.Mirror.Outdated
 }
 
 // checkStillLatest is for once the coordinators are halted. They may have been working when the mirror was read.
-func (c *Client) checkStillLatest(ctx context.Context, rebuild coordinator.Rebuild, lineage membership.Lineage) error {
+func (c Recovery) checkStillLatest(ctx context.Context, rebuild coordinator.Rebuild, lineage membership.Lineage) error {
 	found, err := c.ReadMirrorOfBranch(ctx, mirror.Branch{Lineage: lineage}.ID())
 	if err == nil && found.State.Last() > rebuild.State.Last() {
 		return fmt.Errorf("the metadata went on to change %d while it was being read; see whether the coordinators work after all, and else run this again", found.State.Last())

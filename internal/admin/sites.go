@@ -11,7 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"strake/internal/certs"
+	"strake/internal/disk"
 	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/object/site"
 	"strake/internal/partition"
 )
@@ -77,31 +80,45 @@ func sitesFrozen(s *Status) string {
 func (c *Cluster) Site(accounts account.Registry, name string) (s site.Site, err error) {
 	const maxEndpoints = 64
 	s.Accounts = accounts
-	frontends := slices.DeleteFunc(c.With(Frontend), func(n Node) bool { return c.Coordinators.Removes(n.ID) })
-	for some := range slices.Chunk(frontends, 1+len(frontends)/maxEndpoints) {
-		s.Endpoints = append(s.Endpoints, c.siteEndpoint(some[0], name))
+	staying, _ := c.siteEndpoints(name)
+	for some := range slices.Chunk(staying, 1+len(staying)/maxEndpoints) {
+		s.Endpoints = append(s.Endpoints, some[0])
 	}
 	s.RevokedKeys = c.Removal(name).Keys
-	if len(frontends) == 0 {
+	if len(staying) == 0 {
 		return s, errors.New("the cluster has no front-end")
 	}
-	if c.CAFile != "" {
-		s.Authority, err = os.ReadFile(filepath.Join(c.Dir, CAFile))
-	}
+	s.Authority, err = c.authorityOfFrontends()
 	return s, err
 }
 
-func (c *Cluster) siteEndpoint(n Node, name string) string {
-	return strings.TrimSuffix(n.Blob, c.Account) + name
+// authorityOfFrontends is empty if they show a certificate from another authority, which the other site's machines must then trust.
+func (c *Cluster) authorityOfFrontends() ([]byte, error) {
+	if c.CAFile == "" {
+		return nil, nil
+	}
+	authority, err := os.ReadFile(filepath.Join(c.Dir, CAFile))
+	if own, noneErr := disk.ReadText(filepath.Join(c.Dir, OwnCertificateFile)); noneErr == nil && !certs.LeadsTo(own, authority) {
+		return nil, err
+	}
+	return authority, err
+}
+
+// siteEndpoints lists an account's URLs. Front-ends behind one balancer share theirs, which stays for as long as any of them does.
+func (c *Cluster) siteEndpoints(name string) (staying, removed []string) {
+	for _, n := range c.With(Frontend) {
+		if url := strings.TrimSuffix(n.Blob, c.Account) + name; c.Coordinators.Removes(n.ID) {
+			removed = append(removed, url)
+		} else if !slices.Contains(staying, url) {
+			staying = append(staying, url)
+		}
+	}
+	return staying, slices.DeleteFunc(removed, func(url string) bool { return slices.Contains(staying, url) })
 }
 
 // Removal describes to an account's other site all keys that have been revoked, and those removed front-ends that the description still has.
-func (c *Cluster) Removal(name string) (removal account.Removal) {
-	for _, n := range c.With(Frontend) {
-		if c.Coordinators.Removes(n.ID) {
-			removal.Endpoints = append(removal.Endpoints, c.siteEndpoint(n, name))
-		}
-	}
+func (c *Cluster) Removal(name string) (removal replication.Removal) {
+	_, removal.Endpoints = c.siteEndpoints(name)
 	for _, removed := range c.Coordinators.Removed {
 		if removed.KeyID != "" {
 			removal.Keys = append(removal.Keys, removed.KeyID)

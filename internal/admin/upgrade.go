@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/format"
+	"strake/internal/membership/nodes"
 	"strake/internal/rpc"
 )
 
@@ -37,15 +38,12 @@ func (c *Client) LearnFormat(ctx context.Context) {
 	}
 }
 
-// ListNodesWithoutExtents asks the leader for the nodes of which the stream manager keeps no record.
-var ListNodesWithoutExtents = rpc.Procedure[rpc.None, []rpc.Node]{ID: 0x0613, Name: "dashboard.nodes"}
-
 // Upgrade asks every node that has not been removed, even one that this copy of the cluster's description lacks.
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	if err := c.AwaitLeader(ctx); err != nil {
 		return Upgrade{}, err
 	}
-	recorded, err := ListNodesWithoutExtents.CallWithin(ctx, statusTimeout, c.Leader, rpc.None{})
+	recorded, err := nodes.ListWithoutExtents.CallWithin(ctx, statusTimeout, c.Leader, rpc.None{})
 	if err != nil {
 		return Upgrade{}, fmt.Errorf("asking the leader which nodes there are: %w", err)
 	}

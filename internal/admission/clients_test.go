@@ -95,7 +95,7 @@ func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {
 			var waited atomic.Int64
 			go func() {
 				asked := time.Now()
-				c.Refuse(loop.Stay{}, "another", testCost)
+				c.Refuse(loop.Handle{}, "another", testCost)
 				waited.Store(int64(time.Since(asked) + 1))
 			}()
 			if c.runAt(200, 5*round); waited.Load() == 0 {

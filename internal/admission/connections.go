@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"hash/crc32"
 	"io"
 	"slices"
 	"strings"
@@ -36,6 +37,7 @@ type Connections struct {
 	crowded               atomic.Int32           // Newcomers that are waiting.
 	heaviest              atomic.Pointer[string] // At the last sweep.
 	left                  wait.Signal
+	recent                *callers
 
 	mu                 sync.Mutex
 	members            map[*Connection]bool
@@ -51,13 +53,14 @@ type Connection struct {
 	tenant atomic.Pointer[string]
 	since  atomic.Int64 // When it came, or its latest request did.
 	busy   atomic.Bool
+	hash   uint32 // Of its tenant, or zero while that is Anonymous. Only the connection's own requests use it.
 
 	graceSuspended atomic.Bool // It is waiting for the server.
 }
 
 // NewConnections makes room for limit connections, of which anonymousLimit may be anonymous.
 func NewConnections(limit, anonymousLimit int) *Connections {
-	s := &Connections{limit: limit, anonymousLimit: anonymousLimit, began: time.Now(), left: wait.NewSignal(), members: map[*Connection]bool{}}
+	s := &Connections{limit: limit, anonymousLimit: anonymousLimit, began: time.Now(), left: wait.NewSignal(), recent: new(callers), members: map[*Connection]bool{}}
 	s.heaviest.Store(new(Anonymous))
 	return s
 }
@@ -170,6 +173,7 @@ func (c *Connection) Identify(account string) {
 		c.set.latestAccount = new(strings.Clone(account))
 	}
 	c.tenant.Store(c.set.latestAccount)
+	c.hash = crc32.ChecksumIEEE([]byte(*c.set.latestAccount)) | 1
 }
 
 // SuspendGrace stops the connection's grace from running until resume, while it is the server that keeps it
@@ -192,8 +196,11 @@ func (c *Connection) Begin(now time.Time) {
 	c.busy.Store(true)
 }
 
-// End follows Begin, once the response has gone.
-func (c *Connection) End() { c.busy.Store(false) }
+// End follows Begin, once the response has gone. It reports whether the connection is an account's that makes few of the requests.
+func (c *Connection) End() (light bool) {
+	c.busy.Store(false)
+	return c.set.recent.note(c.hash) && c.hash != 0
+}
 
 // Busy reports whether the connection is between Begin and End.
 func (c *Connection) Busy() bool { return c.busy.Load() }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/flatmap"
 	"strake/internal/loop"
 	"strake/internal/wait"
 )
@@ -52,11 +53,14 @@ type Controller struct {
 	mu       sync.Mutex
 	queue    Queue[Waiter]
 	shedders [Bulk]shedder
-	spent    map[uint64]int64 // By each flow, in this round.
+	taken    []arrival          // Only its memory is kept, for arrivals.
+	spent    flatmap.Map[int64] // By each flow, in this round.
 
 	// Work that finds mu taken waits here for the next round, since deciding one takes long and its caller may be a loop.
 	arrivalsMu wait.SpinMutex
 	arrivals   []arrival
+
+	verdicts sync.Pool
 }
 
 type arrival struct {
@@ -73,8 +77,9 @@ type Waiter interface {
 
 // New returns the controller for a process.
 func New() *Controller {
-	c := &Controller{burst: int64(round) * int64(runtime.GOMAXPROCS(0)), spent: map[uint64]int64{}, ledger: ledger{index: map[Stats]int{}}}
+	c := &Controller{burst: int64(round) * int64(runtime.GOMAXPROCS(0)), ledger: ledger{index: map[Stats]int{}}}
 	c.credit.Store(c.burst)
+	c.verdicts.New = func() any { return &verdict{decided: make(chan error, 1)} }
 	return c
 }
 
@@ -111,18 +116,18 @@ func (c *Controller) Submit(work Work, waiter Waiter) {
 		c.arrivals = append(c.arrivals, arrival{work, waiter, now})
 		c.arrivalsMu.Unlock()
 	}
-	c.submitted.Store(true)
+	storeIfChanged(&c.submitted, true)
 	c.wake()
 }
 
 func (c *Controller) takeArrivalsLocked() {
 	c.arrivalsMu.Lock()
-	arrivals := c.arrivals
-	c.arrivals = nil
+	c.arrivals, c.taken = c.taken[:0], c.arrivals
 	c.arrivalsMu.Unlock()
-	for _, a := range arrivals {
+	for _, a := range c.taken {
 		c.queue.Push(a.work, a.waiter, a.at)
 	}
+	clear(c.taken)
 }
 
 // Admit is Submit for a goroutine that waits. A long task calls it between slices of a millisecond
@@ -131,17 +136,19 @@ func (c *Controller) Admit(ctx context.Context, work Work) error {
 	if work.Tenant == "" && c.extra[work.Class].Add(-work.Cost) > 0 {
 		return ctx.Err()
 	}
-	if err := c.AdmitDuring(loop.StayOf(ctx), work); err != nil {
+	if err := c.AdmitDuring(loop.HandleOf(ctx), work); err != nil {
 		return err
 	}
 	return ctx.Err()
 }
 
 // AdmitDuring is Submit for a caller that waits, and that may be on a loop.
-func (c *Controller) AdmitDuring(stay loop.Stay, work Work) error {
-	v := &verdict{make(chan error, 1), stay}
+func (c *Controller) AdmitDuring(loopHandle loop.Handle, work Work) error {
+	v := c.verdicts.Get().(*verdict)
+	defer c.verdicts.Put(v)
+	v.loopHandle = loopHandle
 	c.Submit(work, v)
-	if err, decided := loop.Await(stay, v.decided, time.Time{}); decided {
+	if err, decided := loop.Await(loopHandle, v.decided, time.Time{}); decided {
 		return err
 	}
 	return <-v.decided
@@ -150,18 +157,19 @@ func (c *Controller) AdmitDuring(stay loop.Stay, work Work) error {
 // Refuse waits for the turn to tell one of tenant's clients that it has been refused, other than by Admit. Even that
 // costs two system calls, so a crowd that was refused at once and came straight back would leave no time
 // to serve anyone. Refusals get a small share of a busy processor, and all of an idle one.
-func (c *Controller) Refuse(stay loop.Stay, tenant string, cost time.Duration) {
-	_ = c.AdmitDuring(stay, Work{Class: Refusal, Tenant: tenant, Cost: int64(cost), Deadline: time.Now().Add(maxWait)}) // Then it goes anyway.
+func (c *Controller) Refuse(loopHandle loop.Handle, tenant string, cost time.Duration) {
+	_ = c.AdmitDuring(loopHandle, Work{Class: Refusal, Tenant: tenant, Cost: int64(cost), Deadline: time.Now().Add(maxWait)}) // Then it goes anyway.
 }
 
 type verdict struct {
-	decided chan error
-	stay    loop.Stay
+	decided    chan error
+	loopHandle loop.Handle
 }
 
 func (v *verdict) Admitted(err error) {
+	loopHandle := v.loopHandle // The verdict may be reused as soon as it is decided.
 	v.decided <- err
-	v.stay.Resume()
+	loopHandle.Resume()
 }
 
 // Delay is how long the oldest small request has been waiting for a processor. It never waits for a round to be decided.
@@ -184,8 +192,15 @@ func (c *Controller) noteOldest(now time.Time) {
 }
 
 func (c *Controller) noteBacklog() {
-	c.backlogged[Command].Store(c.queue.Len(Command) > 0)
-	c.backlogged[Request].Store(c.queue.Len(Command)+c.queue.Len(Request) > 0)
+	storeIfChanged(&c.backlogged[Command], c.queue.Len(Command) > 0)
+	storeIfChanged(&c.backlogged[Request], c.queue.Len(Command)+c.queue.Len(Request) > 0)
+}
+
+// storeIfChanged leaves a flag in the caches of the other processors that read it.
+func storeIfChanged(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
+	}
 }
 
 // wantsRound reports whether work waits, or credit is running low.
@@ -282,19 +297,19 @@ func (c *Controller) decide(decided []decision, now time.Time) []decision {
 }
 
 func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ []decision, left int64) {
-	clear(c.spent)
+	c.spent.Clear()
 	for e := c.queue.Next(); e != nil && budget > 0; e = c.queue.Next() {
 		flow := e.Flow
 		if e.Class >= Bulk {
 			flow = 0
 		}
-		switch {
+		switch spent, _ := c.spent.Add(flow); {
 		case e.expired(now), e.Class < Bulk && now.Sub(e.Since) > maxWait:
 			decided = append(decided, c.refuse(e, now))
-		case c.spent[flow] >= int64(quantum):
+		case *spent >= int64(quantum):
 			return decided, budget
 		default:
-			budget, c.spent[flow] = budget-e.Cost, c.spent[flow]+e.Cost
+			budget, *spent = budget-e.Cost, *spent+e.Cost
 			var err error
 			if e.Class == Refusal {
 				err = ErrOverloaded

@@ -1,10 +1,12 @@
 package admission
 
 import (
-	"container/list"
+	"hash/maphash"
 	"slices"
 	"sort"
 	"time"
+
+	"strake/internal/flatmap"
 )
 
 // Queue is a hierarchical fair queue. It is only a data structure: it has no lock, clock or
@@ -16,82 +18,85 @@ import (
 // cheap work overtakes costly work, and a newcomer waits for one turn of the others and not for their
 // backlogs. A flow's own entries keep their order. Nothing is remembered of a child with no entries.
 type Queue[T any] struct {
-	root    Entry[T]
-	nodes   map[name[T]]*Entry[T]
-	spare   []*Entry[T]
-	byClass [Classes]list.List // The entries, in the order in which they came.
+	root    branch[T]
+	byClass [Classes]chain[T] // The entries, in the order in which they came.
+
+	spareNodes   []*branch[T]
+	spareEntries []*Entry[T]
 }
 
-// Entry is work that waits in a Queue. The nodes above the entries are of the same type.
+// Entry is work that waits in a Queue.
 type Entry[T any] struct {
+	flow  *branch[T]
+	links [2]struct{ earlier, later *Entry[T] } // By inFlow and inClass.
+
 	Work
 	Value T
 	Since time.Time
+}
 
-	name       name[T]
+// branch is a node of the tree. It has either children, or else it is a flow and has entries.
+type branch[T any] struct {
+	parent     *branch[T]
+	key        uint64 // It tells the node from its siblings.
 	weight     float64
-	start, due float64     // In its parent's virtual time.
-	now        float64     // Its own virtual time.
-	children   []*Entry[T] // By when they are due. Of equals, the one that has waited longer goes first.
-	arrival    *list.Element
+	start, due float64 // In its parent's virtual time.
+	entries    chain[T]
+
+	now      float64    // Its own virtual time.
+	children []child[T] // By when they are due. Of equals, the one that has waited longer goes first.
+	byKey    flatmap.Map[*branch[T]]
 }
 
-// name identifies a node by its parent, and by what tells it from its siblings.
-type name[T any] struct {
-	parent *Entry[T]
-	tenant string
-	number uint64
+// child has a copy of when its node is due, so that a search reads no node.
+type child[T any] struct {
+	due  float64
+	node *branch[T]
 }
+
+var tenantSeed = maphash.MakeSeed()
 
 // Push adds work. The entry is the caller's to look at or Remove until it has left the queue.
 func (q *Queue[T]) Push(work Work, value T, now time.Time) *Entry[T] {
-	parent := q.child(name[T]{parent: &q.root, number: uint64(work.Class)}, classes[work.Class].weight, work.Cost)
-	parent = q.child(name[T]{parent: parent, tenant: work.Tenant, number: uint64(work.Size)}, 1, work.Cost)
-	parent = q.child(name[T]{parent: parent, number: work.Group}, 1, work.Cost)
-	parent = q.child(name[T]{parent: parent, number: work.Flow}, 1, work.Cost)
+	n := q.child(&q.root, uint64(work.Class), classes[work.Class].weight, work.Cost)
+	n = q.child(n, maphash.String(tenantSeed, work.Tenant)+uint64(work.Size), 1, work.Cost)
+	n = q.child(n, work.Group, 1, work.Cost)
+	n = q.child(n, work.Flow, 1, work.Cost)
 
-	e := q.newNode(name[T]{parent: parent})
-	e.Work, e.Value, e.Since, e.arrival = work, value, now, q.byClass[work.Class].PushBack(e)
-	parent.children = append(parent.children, e)
+	e := reuse(&q.spareEntries)
+	e.flow, e.Work, e.Value, e.Since = n, work, value, now
+	n.entries.push(e, inFlow)
+	q.byClass[work.Class].push(e, inClass)
 	return e
 }
 
 // child finds a node, or makes one whose first entry has that cost.
-func (q *Queue[T]) child(n name[T], weight float64, cost int64) *Entry[T] {
-	node := q.nodes[n]
-	if node == nil {
-		node = q.newNode(n)
-		node.weight, node.start, node.due = weight, n.parent.now, n.parent.now+float64(cost)/weight
-		n.parent.insert(node)
-		if q.nodes == nil {
-			q.nodes = map[name[T]]*Entry[T]{}
-		}
-		q.nodes[n] = node
+func (q *Queue[T]) child(parent *branch[T], key uint64, weight float64, cost int64) *branch[T] {
+	place, isNew := parent.byKey.Add(key)
+	if isNew {
+		n := reuse(&q.spareNodes)
+		n.parent, n.key, n.weight, n.start, n.due, n.now = parent, key, weight, parent.now, parent.now+float64(cost)/weight, 0
+		parent.insert(n)
+		*place = n
 	}
-	return node
+	return *place
 }
 
-func (q *Queue[T]) newNode(n name[T]) (node *Entry[T]) {
-	if last := len(q.spare) - 1; last >= 0 {
-		node, q.spare = q.spare[last], q.spare[:last]
-	} else {
-		node = new(Entry[T])
+func reuse[T any](spares *[]*T) (spare *T) {
+	last := len(*spares) - 1
+	if last < 0 {
+		return new(T)
 	}
-	node.name = n
-	return node
+	spare, *spares = (*spares)[last], (*spares)[:last]
+	return spare
 }
 
 // Len is the number of entries in a class.
-func (q *Queue[T]) Len(class Class) int { return q.byClass[class].Len() }
+func (q *Queue[T]) Len(class Class) int { return q.byClass[class].len }
 
 // Oldest returns the entry of a class that has waited longest, or nil. The queue is fair, so that
 // entry belongs to whoever is asking for more than their share.
-func (q *Queue[T]) Oldest(class Class) *Entry[T] {
-	if first := q.byClass[class].Front(); first != nil {
-		return first.Value.(*Entry[T])
-	}
-	return nil
-}
+func (q *Queue[T]) Oldest(class Class) *Entry[T] { return q.byClass[class].first }
 
 // Waited is how long the Oldest has waited, or zero.
 func (q *Queue[T]) Waited(class Class, now time.Time) time.Duration {
@@ -102,13 +107,13 @@ func (q *Queue[T]) Waited(class Class, now time.Time) time.Duration {
 }
 
 // Next returns the entry whose turn it is, or nil if the queue is empty.
-func (q *Queue[T]) Next() *Entry[T] { return q.NextIf(func(*Work) bool { return true }) }
+func (q *Queue[T]) Next() *Entry[T] { return q.root.first() }
 
 // NextIf is like Next, but passes over each tenant whose next entry is not eligible.
 func (q *Queue[T]) NextIf(eligible func(*Work) bool) *Entry[T] {
 	for _, class := range q.root.children {
-		for _, tenant := range class.children {
-			if e := tenant.first(); eligible(&e.Work) {
+		for _, tenant := range class.node.children {
+			if e := tenant.node.first(); eligible(&e.Work) {
 				return e
 			}
 		}
@@ -118,9 +123,9 @@ func (q *Queue[T]) NextIf(eligible func(*Work) bool) *Entry[T] {
 
 // Take removes an entry that is to be served, and charges its cost to all the nodes above it.
 func (q *Queue[T]) Take(e *Entry[T]) T {
-	for node := e.name.parent; node != &q.root; node = node.name.parent {
-		node.name.parent.now = max(node.name.parent.now, node.due)
-		node.start += float64(e.Cost) / node.weight
+	for n := e.flow; n != &q.root; n = n.parent {
+		n.parent.now = max(n.parent.now, n.due)
+		n.start += float64(e.Cost) / n.weight
 	}
 	return q.Remove(e)
 }
@@ -128,44 +133,82 @@ func (q *Queue[T]) Take(e *Entry[T]) T {
 // Remove takes out an entry that will not be served.
 func (q *Queue[T]) Remove(e *Entry[T]) T {
 	value := e.Value
-	q.byClass[e.Class].Remove(e.arrival)
-	for node := e; node != &q.root; {
-		parent := node.name.parent
-		parent.drop(node)
-		if len(node.children) > 0 {
-			node.due = node.start + float64(node.first().Cost)/node.weight
-			parent.insert(node)
+	q.byClass[e.Class].remove(e, inClass)
+	e.flow.entries.remove(e, inFlow)
+	for n := e.flow; n != &q.root; n = n.parent {
+		n.parent.drop(n)
+		if next := n.first(); next != nil {
+			n.due = n.start + float64(next.Cost)/n.weight
+			n.parent.insert(n)
 		} else {
-			delete(q.nodes, node.name)
-			*node = Entry[T]{children: node.children}
-			q.spare = append(q.spare, node)
+			n.parent.byKey.Delete(n.key)
+			q.spareNodes = append(q.spareNodes, n)
 		}
-		node = parent
 	}
+	*e = Entry[T]{}
+	q.spareEntries = append(q.spareEntries, e)
 	if len(q.root.children) == 0 {
 		q.root.now = 0 // Floating-point time would otherwise lose its precision.
 	}
 	return value
 }
 
-func (e *Entry[T]) first() *Entry[T] {
-	for len(e.children) > 0 {
-		e = e.children[0]
+// first is nil if nothing waits beneath the node.
+func (n *branch[T]) first() *Entry[T] {
+	for n.entries.first == nil && len(n.children) > 0 {
+		n = n.children[0].node
 	}
-	return e
+	return n.entries.first
 }
 
 // insert and drop move few children, since those come near the end and leave near the start.
-func (e *Entry[T]) insert(child *Entry[T]) {
-	at := sort.Search(len(e.children), func(i int) bool { return e.children[i].due > child.due })
-	e.children = slices.Insert(e.children, at, child)
+func (n *branch[T]) insert(c *branch[T]) {
+	at := len(n.children)
+	if at > 0 && n.children[at-1].due > c.due {
+		at = sort.Search(at, func(i int) bool { return n.children[i].due > c.due })
+	}
+	n.children = slices.Insert(n.children, at, child[T]{c.due, c})
 }
 
-func (e *Entry[T]) drop(child *Entry[T]) {
-	if at := slices.Index(e.children, child); at < len(e.children)/2 {
-		copy(e.children[1:], e.children[:at])
-		e.children = e.children[1:]
+func (n *branch[T]) drop(c *branch[T]) {
+	const few = 16 // Slicing off the first would make the next insert allocate.
+	at := slices.IndexFunc(n.children, func(other child[T]) bool { return other.node == c })
+	if at < len(n.children)/2 && len(n.children) > few {
+		copy(n.children[1:], n.children[:at])
+		n.children = n.children[1:]
 	} else {
-		e.children = slices.Delete(e.children, at, at+1)
+		n.children = slices.Delete(n.children, at, at+1)
 	}
+}
+
+// An entry is in two chains.
+const inFlow, inClass = 0, 1
+
+type chain[T any] struct {
+	first, last *Entry[T]
+	len         int
+}
+
+func (l *chain[T]) push(e *Entry[T], in int) {
+	if l.last == nil {
+		l.first = e
+	} else {
+		l.last.links[in].later = e
+	}
+	e.links[in].earlier, l.last, l.len = l.last, e, l.len+1
+}
+
+func (l *chain[T]) remove(e *Entry[T], in int) {
+	earlier, later := e.links[in].earlier, e.links[in].later
+	if earlier == nil {
+		l.first = later
+	} else {
+		earlier.links[in].later = later
+	}
+	if later == nil {
+		l.last = earlier
+	} else {
+		later.links[in].earlier = earlier
+	}
+	l.len--
 }

@@ -111,8 +111,8 @@ func TestEveryEntryLeavesOnceAndAFlowKeepsItsOrder(t *testing.T) {
 			delete(waiting, q.Take(e))
 		}
 	}
-	if q.Next() != nil || len(q.nodes) > 0 {
-		t.Errorf("an empty queue has %d nodes", len(q.nodes))
+	if q.Next() != nil || q.root.byKey.Len() > 0 {
+		t.Errorf("an empty queue has %d nodes", q.root.byKey.Len())
 	}
 }
 

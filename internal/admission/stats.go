@@ -18,19 +18,19 @@ type Stats struct {
 
 // ledger has the counts of a controller and of all its pools.
 type ledger struct {
-	mu    sync.Mutex
-	index map[Stats]int // By an entry with no counts.
-	all   []Stats
+	mu     sync.Mutex
+	index  map[Stats]int // By an entry with no counts.
+	all    []Stats
+	latest [Classes]int // In all. The next record is probably for the same.
 }
 
 func (l *ledger) record(resource string, work *Work, waited time.Duration, verdict error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	key := Stats{Resource: resource, Tenant: work.Tenant, Class: work.Class}
-	i, known := l.index[key]
-	if !known {
-		key.Tenant = strings.Clone(key.Tenant)
-		i, l.index[key], l.all = len(l.all), len(l.all), append(l.all, key)
+	i := l.latest[work.Class]
+	if i >= len(l.all) || l.all[i].Class != work.Class || l.all[i].Tenant != work.Tenant || l.all[i].Resource != resource {
+		i = l.findLocked(Stats{Resource: resource, Tenant: work.Tenant, Class: work.Class})
+		l.latest[work.Class] = i
 	}
 	l.all[i].WaitTime += waited
 	if verdict == nil {
@@ -38,6 +38,15 @@ func (l *ledger) record(resource string, work *Work, waited time.Duration, verdi
 	} else {
 		l.all[i].Refused++
 	}
+}
+
+func (l *ledger) findLocked(key Stats) int {
+	i, known := l.index[key]
+	if !known {
+		key.Tenant = strings.Clone(key.Tenant)
+		i, l.index[key], l.all = len(l.all), len(l.all), append(l.all, key)
+	}
+	return i
 }
 
 // Stats returns the counts of the processors and of every Pool.

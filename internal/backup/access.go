@@ -13,7 +13,7 @@ import (
 	"strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
-	"strake/internal/partition/server"
+	"strake/internal/partition/server/backups"
 )
 
 // A backup is the same whether or not access was withdrawn after it was made. So a restore brings back no
@@ -78,7 +78,7 @@ func (a *Archive) queueAccess(ctx context.Context, source rangeState, account st
 	if within.Empty() {
 		return nil, nil
 	}
-	snapshot, err := server.OpenSnapshot(source.Root, source.Bounds, a.extentFiles(source))
+	snapshot, err := backups.OpenSnapshot(source.Root, source.Bounds, a.extentFiles(source))
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
+		"BackupNote":    BackupNote{},
 		"wrappedRoot":   wrappedRoot{},
 		"Selection":     Selection{},
 		"archiveAccess": archiveAccess{},

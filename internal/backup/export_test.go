@@ -8,7 +8,7 @@ import (
 
 	"strake/internal/object/catalog"
 	"strake/internal/partition/lsm"
-	"strake/internal/partition/server"
+	"strake/internal/partition/server/backups"
 	"strake/internal/stream"
 	"strake/test/must"
 )
@@ -23,7 +23,7 @@ func (a *Archive) EditLatest(ctx context.Context, length func(int64) int64, cont
 		container(&m.Accounts[0].Containers[i])
 	}
 	for _, r := range m.Ranges {
-		tables := must.Get(server.SnapshotTables(r.Root))
+		tables := must.Get(backups.SnapshotTables(r.Root))
 		for i, f := range r.Extents {
 			if !slices.ContainsFunc(tables, func(t lsm.TableInfo) bool { return stream.ExtentID(t.ID) == f.ID }) {
 				kept := make([]byte, length(f.Length))

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -64,8 +65,9 @@ func (l *loader) noteHollow(key []byte) {
 
 // salvage returns one of a blob's rows without the bytes that the backup lacks.
 func (l *loader) salvage(key []byte, row partition.Row) (partition.Row, error) {
-	if !slices.ContainsFunc(row.Spans, l.files.lacks) {
-		return row, nil
+	row, err := blob.WithBlockLength(key, row, maps.All(l.snapshot.MinVersions))
+	if err != nil || !slices.ContainsFunc(row.Spans, l.files.lacks) {
+		return row, err
 	}
 	if !blob.IsUnacknowledged(key) {
 		l.noteHollow(key)

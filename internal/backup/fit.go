@@ -13,10 +13,10 @@ import (
 	"strake/internal/wait"
 )
 
-// scales stand in for a cluster, and add up the bytes of blobs that are sent to it.
-type scales struct{ total *int64 }
+// byteCounter stands in for a cluster, and adds up the bytes of blobs that are sent to it.
+type byteCounter struct{ total *int64 }
 
-func (s scales) Execute(_ context.Context, _ *partition.Command, request partition.Request) ([]byte, error) {
+func (s byteCounter) Execute(_ context.Context, _ *partition.Command, request partition.Request) ([]byte, error) {
 	*s.total += int64(len(request.Body))
 	return nil, nil
 }

@@ -23,7 +23,7 @@ import (
 )
 
 // From format 8 on, an account whose renames or events have crossed the snapshots is taken again during a halt. That ends
-// only once the snapshots have been taken, by the backup or else by a Deputy, so no stall, restart or failover lets
+// only once the snapshots have been taken, by the backup or else by a HaltWatcher, so no stall, restart or failover lets
 // a rename begin too soon. Only progress depends on it: whoever takes the snapshots compares the Moves around them.
 
 const (
@@ -34,8 +34,8 @@ const (
 )
 
 var (
-	errClaimed  = errors.New("another is taking the snapshots of this halt")
-	errHaltOver = errors.New("the halt has ended")
+	errAnothersTurn = errors.New("another is taking the snapshots of this halt")
+	errHaltOver     = errors.New("the halt has ended")
 )
 
 // standstill is an account's snapshots that nothing has crossed, and the names that go with them. It is the result of a halt.
@@ -108,7 +108,7 @@ func (h halting) advance(ctx context.Context, record halt.Record, withEvents boo
 	if err != nil {
 		return err
 	}
-	if err = h.finish(ctx, record.Number); errors.Is(err, errClaimed) {
+	if err = h.finish(ctx, record.Number); errors.Is(err, errAnothersTurn) {
 		return wait.Sleep(ctx, retryPause)
 	}
 	h.release(context.WithoutCancel(ctx), record.Number, haltedKeys(h.Account, record.WithEvents), err)
@@ -118,7 +118,7 @@ func (h halting) advance(ctx context.Context, record halt.Record, withEvents boo
 	return err
 }
 
-// release lifts a halt that has been finished, or has failed. A Deputy sees to any range that it misses.
+// release lifts a halt that has been finished, or has failed. A HaltWatcher sees to any range that it misses.
 func (h halting) release(ctx context.Context, number uint64, within keys.Interval, failure error) {
 	if failure != nil {
 		ending, cancel := context.WithTimeout(ctx, reachTimeout)
@@ -130,33 +130,33 @@ func (h halting) release(ctx context.Context, number uint64, within keys.Interva
 	_ = h.Lift(ctx, number, within)
 }
 
-// finish takes a halt's snapshots, and ends it with those as its result. It does nothing if that has ended, and may fail with errClaimed or errOutage.
+// finish takes a halt's snapshots, and ends it with those as its result. It does nothing if that has ended, and may fail with errAnothersTurn or errOutage.
 func (h halting) finish(ctx context.Context, number uint64) error {
 	ctx, stop := untilOutage(ctx, h.Leader)
 	defer stop()
-	err := h.claimAndFinish(ctx, number)
+	err := h.takeTurnAndFinish(ctx, number)
 	if err != nil && context.Cause(ctx) == errOutage {
 		return errOutage
 	}
 	return err
 }
 
-func (h halting) claimAndFinish(ctx context.Context, number uint64) error {
+func (h halting) takeTurnAndFinish(ctx context.Context, number uint64) error {
 	taker := rand.Uint64()
-	claim := func(ctx context.Context) (halt.Record, error) { return h.Claim(ctx, number, taker) }
-	record, err := persistFor(ctx, claim)
+	takeTurn := func(ctx context.Context) (halt.Record, error) { return h.TakeTurn(ctx, number, taker) }
+	record, err := persistFor(ctx, takeTurn)
 	if err != nil || !record.IsOpen(number) {
 		return err
 	} else if record.Taker != taker {
-		return errClaimed
+		return errAnothersTurn
 	}
 	var renewing sync.WaitGroup
 	defer renewing.Wait()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	renewing.Go(func() { // One who has lost the claim goes on, or slow takers could keep each other from ever finishing.
-		for range wait.Beats(ctx, halt.ClaimLife/4) {
-			if latest, err := claim(ctx); err == nil && !latest.IsOpen(number) {
+	renewing.Go(func() { // One who has lost its turn goes on, or slow takers could keep each other from ever finishing.
+		for range wait.Beats(ctx, halt.TurnLife/4) {
+			if latest, err := takeTurn(ctx); err == nil && !latest.IsOpen(number) {
 				stop(errHaltOver)
 			}
 		}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"strake/internal/partition/server"
+	"strake/internal/partition/server/backups"
 )
 
 const checksPerNode = 4
@@ -76,7 +76,7 @@ func (ws Workers) findInRows(ctx context.Context, a *Archive, m *manifest) (foun
 
 func (ws Workers) verify(ctx context.Context, a *Archive, ranges []rangeState) error {
 	for _, r := range ranges {
-		if _, err := server.SnapshotTables(r.Root); err != nil {
+		if _, err := backups.SnapshotTables(r.Root); err != nil {
 			return errors.Join(errors.New("this build cannot read the backup's rows"), err)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"strake/internal/coordinator"
-	"strake/internal/object/account"
 	"strake/internal/rpc"
 )
 
@@ -34,13 +33,13 @@ func (c Cluster) lineageIn(ctx context.Context, a *Archive, begun ID) (l lineage
 	if err != nil {
 		return l, err
 	}
-	note := account.BackupNote{Place: a.id, Begun: string(begun)}
+	note := BackupNote{Place: a.id, Begun: string(begun)}
 	for _, listed := range all {
 		note.Listed = append(note.Listed, string(listed.ID))
 	}
 	l.Own = begun
 	err = persist(ctx, func(ctx context.Context) (err error) {
-		l.Begun, err = account.NoteBackup.Call(ctx, c.Leader, note)
+		l.Begun, err = NoteBackup.Call(ctx, c.Leader, note)
 		return err
 	})
 	if err == nil && begun != "" {

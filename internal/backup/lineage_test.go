@@ -8,7 +8,6 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
-	"strake/internal/object/account"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
@@ -18,7 +17,7 @@ import (
 // leadOn begins a term on the stored state.
 func leadOn(t *testing.T, stored *coordinatortest.Memory, run coordinator.RunID) Cluster {
 	endpoint, term := rpc.NewEndpoint("leader", rpctest.NewNetwork().Host("leader"), nil), stored.Begin(t.Context())
-	register := account.NewRegisterService(endpoint).Standby()
+	register := NewRegisterService(endpoint).Standby()
 	must.Succeed(t, stored.Load(register))
 	register.Lead(term)
 	coordinator.AskRun.Serve(endpoint, func(context.Context, rpc.None) (coordinator.RunID, error) { return run, nil })

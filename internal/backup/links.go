@@ -11,6 +11,7 @@ import (
 	"strake/internal/base"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
+	"strake/internal/object/replication"
 	"strake/internal/object/site"
 	"strake/internal/partition"
 	"strake/internal/rpc"
@@ -29,10 +30,9 @@ func (c Cluster) loadAccounts(ctx context.Context) (accounts account.Snapshot, e
 
 // stayedWhole reports whether a site had all of an account at every moment between two readings of its link.
 // A wipe begins a new term as the secondary, and it takes another before the site is written to.
-func stayedWhole(before, after account.Link) bool {
-	partial := func(l account.Link) bool { return l.Seeding && l.Standing.Role != partition.Primary }
-	terms := after.Standing.Term - before.Standing.Term
-	return !partial(before) && !partial(after) && (terms == 0 || terms == 1 && after.Standing.Role.TakesWrites())
+func stayedWhole(before, after replication.Link) bool {
+	terms := after.Site.Term - before.Site.Term
+	return !before.IsPartial() && !after.IsPartial() && (terms == 0 || terms == 1 && after.Site.Role.TakesWrites())
 }
 
 // leaveOutPartial follows the snapshots. It drops the accounts that a link may have been wiping or filling since before them.
@@ -74,22 +74,22 @@ func (r *restore) checkLinks(ctx context.Context) error {
 	terms := map[string]uint32{}
 	for _, name := range r.targets() {
 		link := accounts.LinkOf(name)
-		standing := link.Standing
-		if !standing.Role.TakesWrites() {
+		siteRole := link.Site
+		if !siteRole.Role.TakesWrites() {
 			return fmt.Errorf("this site is not the primary of %s, so restore at the one that is", name)
 		}
-		if r.state.Generations != nil && standing.Term != r.state.Terms[name] {
+		if r.state.Generations != nil && siteRole.Term != r.state.Terms[name] {
 			if err := r.checkNotWiped(ctx, name, link); err != nil {
 				return err
 			}
 		}
-		terms[name] = standing.Term
+		terms[name] = siteRole.Term
 	}
 	r.state.Terms = terms
 	return nil
 }
 
-func (r *restore) checkNotWiped(ctx context.Context, name string, link account.Link) (err error) {
+func (r *restore) checkNotWiped(ctx context.Context, name string, link replication.Link) (err error) {
 	intact := link.WipedIn <= r.state.Terms[name]
 	if !r.state.HadFormat8 {
 		intact, err = r.hasStagedName(ctx, name)

@@ -18,7 +18,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
-	"strake/internal/partition/server"
+	"strake/internal/partition/server/backups"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -132,7 +132,7 @@ func (w *Worker) newLoader(a *Archive, request *loadRequest) (l *loader, err err
 	if request.AwaitsRoom {
 		l.Executor = awaitingRoom{w.Executor}
 	}
-	l.snapshot, err = server.OpenSnapshot(request.Range.Root, request.Range.Bounds, l.files)
+	l.snapshot, err = backups.OpenSnapshot(request.Range.Root, request.Range.Bounds, l.files)
 	return l, err
 }
 
@@ -212,7 +212,7 @@ func (l *loader) endSlice(ctx context.Context) error {
 type loader struct {
 	Executor partition.Executor
 	files    extentFiles
-	snapshot server.SnapshotReader
+	snapshot backups.SnapshotReader
 	scope    string
 	weigh    bool
 	events   bool
@@ -239,7 +239,7 @@ type sharedWriter struct {
 func (l *loader) newWriter(m *mapping) *sharedWriter {
 	out, executor := new(sharedWriter), l.Executor
 	if l.weigh {
-		out.Writer = ingest.NewWriter(scales{&l.reply.BlobBytes}, l.scope, func(context.Context, []byte, stream.Span) error { return nil })
+		out.Writer = ingest.NewWriter(byteCounter{&l.reply.BlobBytes}, l.scope, func(context.Context, []byte, stream.Span) error { return nil })
 		return out
 	}
 	if m.Staging != (catalog.Staging{}) {

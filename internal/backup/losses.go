@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +10,7 @@ import (
 	"strings"
 
 	"strake/internal/object/catalog"
+	"strake/internal/object/loading"
 	"strake/internal/object/site"
 	"strake/internal/partition"
 )
@@ -32,7 +32,7 @@ func (r *restore) startOverAfterLoss(ctx context.Context) error {
 		return err
 	}
 	if r.state.Generations != nil {
-		if err := r.fence(ctx); err != nil {
+		if err := (rowRestore{r}).fence(ctx); err != nil {
 			return err
 		}
 		r.earlier, r.state.FirstScope, r.state.Appeared = r.stagings(), cmp.Or(r.state.FirstScope, r.state.Scope), map[int]bool{}
@@ -42,7 +42,7 @@ func (r *restore) startOverAfterLoss(ctx context.Context) error {
 	return nil
 }
 
-func newScope() string { return "restore/" + rand.Text() }
+func newScope() string { return string(loading.NewRestore()) }
 
 func (r *restore) checkNoLoss(ctx context.Context) error {
 	least, err := r.leastVersion(ctx)

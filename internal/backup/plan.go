@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"strake/internal/object/blob"
+	"strake/internal/object/calendar"
 
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
@@ -33,7 +34,7 @@ type plan struct {
 	renames  []blob.Rename
 	ranges   []rangeState // Those that hold any of it.
 
-	histories map[string]account.Offsets // Of the accounts that get tables.
+	histories map[string]calendar.Offsets // Of the accounts that get tables.
 }
 
 // stagedName is a table or a container, with the name and the generation that it had.

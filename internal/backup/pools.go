@@ -65,7 +65,7 @@ func choosePools(ranges []rangeState, usages [][]usage) (pools []pool, saved int
 }
 
 // placedPools returns the pools with the homes that they have in this cluster. It leaves out any whose home is not being loaded.
-func (r *restore) placedPools(mappings []mapping) (placed []pool) {
+func (r rowRestore) placedPools(mappings []mapping) (placed []pool) {
 	for _, p := range r.state.Pools {
 		for _, m := range overlapping(mappings, keys.Prefixed(p.Home)) {
 			if name, inside := bytes.CutPrefix(p.Home, m.From); inside {
@@ -105,7 +105,7 @@ type poolRequest struct {
 }
 
 // fillPools can be repeated, and then stores only what is missing.
-func (r *restore) fillPools(ctx context.Context, pools []pool, mappings []mapping) error {
+func (r rowRestore) fillPools(ctx context.Context, pools []pool, mappings []mapping) error {
 	var tasks []*task
 	for _, p := range pools {
 		tasks = append(tasks, &task{run: func(ctx context.Context, worker rpc.Caller) (err error) {
@@ -157,7 +157,7 @@ func (w *Worker) fillPool(ctx context.Context, request poolRequest) (rpc.None, e
 }
 
 // releasePools need not succeed, since what is parked expires once the restore has ended.
-func (r *restore) releasePools(ctx context.Context, pools []pool) {
+func (r rowRestore) releasePools(ctx context.Context, pools []pool) {
 	for _, p := range pools {
 		_ = ingest.Pool(p.Home).Release(ctx, r.Accounts.Executor, r.state.Scope)
 	}

@@ -11,7 +11,7 @@ import (
 	"strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
-	"strake/internal/partition/server"
+	"strake/internal/partition/server/backups"
 )
 
 // beginQueues writes the first row of every queue, but only while its account exists. The workers' writes
@@ -25,7 +25,7 @@ func (r *restore) beginQueues(ctx context.Context) error {
 	beginning.SetLimit(namesAtOnce)
 	for _, source := range r.ranges {
 		beginning.Go(func() error {
-			snapshot, err := server.OpenSnapshot(source.Root, source.Bounds, r.archive.extentFiles(source))
+			snapshot, err := backups.OpenSnapshot(source.Root, source.Bounds, r.archive.extentFiles(source))
 			for i := 0; i < len(r.accounts) && err == nil; i++ {
 				if within := source.Bounds.Intersect(keys.Prefixed(queue.Prefix(r.accounts[i].Name))); !within.Empty() {
 					err = persist(ctx, func(context.Context) error { // An attempt has no time limit, since a range may have very many queues.
@@ -39,7 +39,7 @@ func (r *restore) beginQueues(ctx context.Context) error {
 	return beginning.Wait()
 }
 
-func writeHeaders(ctx context.Context, snapshot server.SnapshotReader, within keys.Interval, out *ingest.Writer) error {
+func writeHeaders(ctx context.Context, snapshot backups.SnapshotReader, within keys.Interval, out *ingest.Writer) error {
 	err := snapshot.ScanFirsts(ctx, within, migrate.Rows(func(key []byte, row partition.Row) error {
 		if !queue.IsHeader(key) {
 			return nil

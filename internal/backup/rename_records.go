@@ -47,18 +47,21 @@ func (a *accountState) renamesIn(only Selection) []blob.Rename {
 	})
 }
 
+// renameRestore is the part of a restore that carries on the renames which the backup caught halfway.
+type renameRestore struct{ *restore }
+
 // storeStandIns comes before any row is loaded, so that the collector keeps what the renames need however long the restore stalls.
-func (r *restore) storeStandIns(ctx context.Context) error {
+func (r renameRestore) storeStandIns(ctx context.Context) error {
 	return r.eachStandIn(ctx, func(ctx context.Context, standIn blob.Rename) error {
 		return r.renameLog().Restore(ctx, standIn, r.shiftOf(standIn.Account))
 	})
 }
 
-func (r *restore) dropStandIns(ctx context.Context) error {
+func (r renameRestore) dropStandIns(ctx context.Context) error {
 	return r.eachStandIn(ctx, func(ctx context.Context, standIn blob.Rename) error { return r.renameLog().Drop(ctx, standIn.ID) })
 }
 
-func (r *restore) eachStandIn(ctx context.Context, do func(context.Context, blob.Rename) error) (err error) {
+func (r renameRestore) eachStandIn(ctx context.Context, do func(context.Context, blob.Rename) error) (err error) {
 	for i, staged := range r.stagings() {
 		n := r.names[i]
 		for _, record := range r.renames {
@@ -72,7 +75,7 @@ func (r *restore) eachStandIn(ctx context.Context, do func(context.Context, blob
 }
 
 // resumeRenames follows publish, since front-ends drop the record of a rename whose containers are missing.
-func (r *restore) resumeRenames(ctx context.Context) error {
+func (r renameRestore) resumeRenames(ctx context.Context) error {
 	err := r.storeHalves(ctx)
 	for _, record := range r.renames {
 		if err == nil && record.Kind != blob.MoreReplaced {
@@ -82,10 +85,12 @@ func (r *restore) resumeRenames(ctx context.Context) error {
 	return err
 }
 
-func (r *restore) renameLog() blob.RenameLog { return blob.RenameLog{Executor: r.Accounts.Executor} }
+func (r renameRestore) renameLog() blob.RenameLog {
+	return blob.RenameLog{Executor: r.Accounts.Executor}
+}
 
 // halfOf returns nil unless the restore has only one of a rename's two containers.
-func (r *restore) halfOf(record blob.Rename) *blob.Rename {
+func (r renameRestore) halfOf(record blob.Rename) *blob.Rename {
 	if r.Only == (Selection{}) || record.Source.Container == record.Destination.Container || record.Kind == blob.MoreReplaced {
 		return nil
 	}
@@ -94,7 +99,7 @@ func (r *restore) halfOf(record blob.Rename) *blob.Rename {
 
 // storeHalves comes before any look for the other halves, so that of two restores one sees both.
 // It is not repeated after that, since a half that has been joined must not come back.
-func (r *restore) storeHalves(ctx context.Context) error {
+func (r renameRestore) storeHalves(ctx context.Context) error {
 	for _, record := range r.renames {
 		half := r.halfOf(record)
 		if half == nil || r.state.HalvesStored {
@@ -109,7 +114,7 @@ func (r *restore) storeHalves(ctx context.Context) error {
 }
 
 // resumeRename stores a rename's record and its further ones, unless one of its containers has yet to be restored.
-func (r *restore) resumeRename(ctx context.Context, record blob.Rename) (err error) {
+func (r renameRestore) resumeRename(ctx context.Context, record blob.Rename) (err error) {
 	source, destination := cmp.Or(r.Only.As, record.Source.Container), cmp.Or(r.Only.As, record.Destination.Container)
 	shift, log := r.shiftOf(record.Account), r.renameLog()
 	var joined []string
@@ -137,7 +142,7 @@ func (r *restore) resumeRename(ctx context.Context, record blob.Rename) (err err
 }
 
 // findOtherHalf returns that of the container which was restored last and is still in service, or nil if there is none.
-func (r *restore) findOtherHalf(ctx context.Context, half *blob.Rename) (found *blob.Rename, _ error) {
+func (r renameRestore) findOtherHalf(ctx context.Context, half *blob.Rename) (found *blob.Rename, _ error) {
 	all, err := r.renameLog().All(ctx)
 	for _, other := range all {
 		restored := other.Restored()

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,24 +20,17 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
-	"strake/internal/object/events"
 	"strake/internal/object/ingest"
 	"strake/internal/partition"
-	"strake/internal/partition/keys"
-	"strake/internal/rpc"
 	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
 const (
-	loadsPerNode = 4
-	namesAtOnce  = 16
+	namesAtOnce = 16
 
 	// maxClockWait is how far a cluster's time may be behind a backup's.
 	maxClockWait = time.Minute
-
-	// remakingSuffix gives remakeAccounts a fence of its own. It is needed after the workers' has been raised, until all is published.
-	remakingSuffix = "/remaking"
 )
 
 // RestoreOptions say what to restore.
@@ -113,6 +105,7 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		c.Accounts.Configured = account.Union(c.Accounts.Configured, []account.Account{{Name: served.Name}})
 	}
 	r := &restore{Cluster: c, RestoreOptions: options, archive: a}
+	accounts, rows, renames := accountRestore{r}, rowRestore{r}, renameRestore{r}
 	target, present, err := c.identify(ctx)
 	if err != nil {
 		return Restored{}, err
@@ -131,7 +124,7 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 	id := r.hold.backup
 	r.plan, err = planRestore(m, options.Only)
 	if err == nil {
-		err = cmp.Or(c.checkFormat(ctx, m), r.checkSuppliedKeys())
+		err = cmp.Or(c.checkFormat(ctx, m), accounts.checkSuppliedKeys())
 	}
 	doubt := m.doubt(options.Only)
 	if err == nil && !resuming && options.ID == "" && doubt != "" {
@@ -147,8 +140,8 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		return Restored{}, errors.Join(err, r.letGo(ctx))
 	}
 	for _, step := range []func(context.Context) error{
-		r.checkLinks, r.startOverAfterLoss, r.forgetDeletes, r.stage, r.inheritOffsets, r.storeStandIns, r.load, r.fence, r.awaitSecondaries,
-		r.checkLinks, r.checkNoLoss, r.publish, r.checkNoLoss, r.resumeRenames, r.dropStandIns, r.conclude,
+		r.checkLinks, r.startOverAfterLoss, r.forgetDeletes, r.stage, r.inheritOffsets, renames.storeStandIns, rows.load, rows.fence, r.awaitSecondaries,
+		r.checkLinks, r.checkNoLoss, r.publish, r.checkNoLoss, renames.resumeRenames, renames.dropStandIns, accounts.conclude,
 	} {
 		if err == nil {
 			err = step(ctx)
@@ -158,7 +151,7 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		return Restored{}, err
 	}
 	doubt = r.withLosses(r.state.Findings.addedTo(doubt))
-	summary := Restored{Summary: m.summary(listing{ID: id}), FreshKeys: r.freshKeys()}
+	summary := Restored{Summary: m.summary(listing{ID: id}), FreshKeys: accounts.freshKeys()}
 	summary.Bytes, summary.Problem = totalBytes(filesOf(r.ranges)), doubt
 	if err := os.Remove(r.StateFile); err != nil {
 		return summary, err
@@ -171,30 +164,6 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		return summary, fmt.Errorf("backup %s has been restored, but %s", id, doubt)
 	}
 	return summary, nil
-}
-
-// checkSuppliedKeys refuses keys that would not be used.
-func (r *restore) checkSuppliedKeys() error {
-	for _, supplied := range r.Keys {
-		if !slices.ContainsFunc(r.accounts, func(a account.Account) bool { return a.Name == supplied.Name }) {
-			return fmt.Errorf("keys were given for %s, and this restore makes no such account", supplied.Name)
-		}
-		if err := r.Accounts.CheckSupplied(supplied); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *restore) freshKeys() []string {
-	names := []string{}
-	for _, a := range r.accounts {
-		hasKeys := func(other account.Account) bool { return other.Name == a.Name && len(other.Keys) > 0 }
-		if !slices.ContainsFunc(r.Accounts.Configured, hasKeys) && !slices.Contains(r.state.Keyed, a.Name) {
-			names = append(names, a.Name)
-		}
-	}
-	return names
 }
 
 // open finds the backup, and holds it. After an interruption a hold may be all that is left of its manifest.
@@ -293,7 +262,7 @@ func (r *restore) checkRoom(ctx context.Context) error {
 // stage makes the accounts, hidden generations of the names, and queues that are still to be loaded.
 func (r *restore) stage(ctx context.Context) error {
 	if r.state.Generations != nil {
-		if err := persist(ctx, r.remakeAccounts); err != nil {
+		if err := persist(ctx, accountRestore{r}.remakeAccounts); err != nil {
 			return err
 		}
 		return r.saveState()
@@ -302,7 +271,7 @@ func (r *restore) stage(ctx context.Context) error {
 	accounts := r.Accounts
 	accounts.Executor = ingest.Fenced{Executor: accounts.Executor, Scope: r.state.Scope} // This run may have stalled, and been given up.
 	accounts = accounts.ForManyChanges()
-	if err := r.importAccounts(ctx, accounts); err != nil {
+	if err := (accountRestore{r}).importAccounts(ctx, accounts); err != nil {
 		return err
 	}
 	if len(r.accounts) > 0 {
@@ -347,61 +316,6 @@ func (r *restore) stagings() []catalog.Staging {
 	return staged
 }
 
-func (r *restore) isSupplied(name string) bool {
-	return slices.ContainsFunc(r.Keys, func(a account.Account) bool { return a.Name == name })
-}
-
-func (r *restore) importAccounts(ctx context.Context, into account.Registry) error {
-	if len(r.earlier) > 0 && !r.state.HadFormat8 { // No row says that it has been imported.
-		return persist(ctx, r.remakeAccounts)
-	}
-	for _, a := range r.accounts {
-		if err := persist(ctx, func(ctx context.Context) error { return r.importAccount(ctx, into, a) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *restore) importAccount(ctx context.Context, into account.Registry, a account.Account) error {
-	if err := into.Import(ctx, a, r.Keys, cmp.Or(r.state.FirstScope, r.state.Scope)); err != nil {
-		return err
-	}
-	r.state.Keyed = slices.DeleteFunc(r.state.Keyed, func(name string) bool { return name == a.Name })
-	if r.isSupplied(a.Name) {
-		r.state.Keyed = append(r.state.Keyed, a.Name)
-	}
-	return nil
-}
-
-// remakeAccounts brings back those that were deleted during an earlier attempt, and sets the keys that it was not given.
-func (r *restore) remakeAccounts(ctx context.Context) error {
-	present, err := r.Accounts.List(ctx)
-	accounts := r.Accounts
-	accounts.Executor = ingest.Fenced{Executor: accounts.Executor, Scope: r.state.Scope + remakingSuffix}
-	for _, a := range r.accounts {
-		exists := slices.ContainsFunc(present, func(p account.Account) bool { return p.Name == a.Name })
-		lacksKeys := r.isSupplied(a.Name) && !slices.Contains(r.state.Keyed, a.Name)
-		if err == nil && (!exists || lacksKeys) {
-			err = r.importAccount(ctx, accounts, a)
-		}
-	}
-	if errors.Is(err, ingest.ErrFenced) { // Each run has a hold, this one too.
-		return fmt.Errorf("%w, and the restore is complete: remove %s if it is still there, and give strake backup prune --release %s", err, r.StateFile, r.hold.restore())
-	}
-	return err
-}
-
-// conclude keeps a run that has stalled from remaking an account that is deleted from now on.
-func (r *restore) conclude(ctx context.Context) error {
-	if len(r.accounts) == 0 {
-		return nil
-	}
-	return persist(ctx, func(ctx context.Context) error {
-		return ingest.Fence(ctx, r.Accounts.Executor, r.state.Scope+remakingSuffix, keys.Interval{})
-	})
-}
-
 // eachName takes the generations of one name in turn, so that their new ones have the same order.
 func (r *restore) eachName(ctx context.Context, executor partition.Executor, do func(context.Context, int, stagedName, *catalog.Catalog) error) error {
 	doing, ctx := errgroup.WithContext(ctx)
@@ -418,94 +332,6 @@ func (r *restore) eachName(ctx context.Context, executor partition.Executor, do 
 		})
 	}
 	return doing.Wait()
-}
-
-func (r *restore) load(ctx context.Context) error {
-	mappings := r.withoutAppeared(r.mappings(r.stagings()))
-	for i, m := range mappings {
-		mappings[i].ExtraShift = r.state.ExtraShifts[string(keys.Tenant(keys.Boundary(m.To)))]
-	}
-	var tasks []*task
-	pools, hardDisks := r.placedPools(mappings), r.space(ctx).HardDisks
-	for i, source := range r.ranges {
-		request := loadRequest{Archive: r.archive.access(), Scope: r.state.Scope, Range: source, Mappings: overlapping(mappings, source.Bounds), AwaitsRoom: hardDisks}
-		request.TimerShift, request.WithEvents, request.Pools = r.state.TimerShift, r.Only == Selection{}, poolsOf(pools, i)
-		var begun bool
-		request.Start, begun = r.state.Next[i]
-		if !begun || len(request.Start) > 0 {
-			tasks = append(tasks, &task{run: func(ctx context.Context, worker rpc.Caller) error { return r.loadRange(ctx, worker, i, &request) }})
-		}
-	}
-	if len(tasks) == 0 {
-		return nil
-	}
-	r.Progress.begin("loading", 0)
-	err := r.loadFeedMemories(ctx)
-	if err == nil {
-		err = r.fillPools(ctx, pools, mappings)
-	}
-	if err == nil {
-		err = errors.Join(r.share(ctx, r.archive, loadsPerNode, tasks), r.saveState())
-	}
-	if err == nil {
-		r.releasePools(ctx, pools)
-	}
-	return err
-}
-
-// loadFeedMemories comes first, since a backup may have a change both in its blob's outbox and in the change feed. It is forwarded as soon as it is loaded.
-func (r *restore) loadFeedMemories(ctx context.Context) error {
-	if len(r.state.Next) > 0 {
-		return nil
-	}
-	var memories []mapping
-	for _, a := range r.accounts {
-		for _, prefix := range events.FeedMemory(a.Name) {
-			memories = append(memories, mapping{From: prefix, To: prefix})
-		}
-	}
-	slices.SortFunc(memories, func(a, b mapping) int { return bytes.Compare(a.From, b.From) })
-	var tasks []*task
-	for _, source := range r.ranges {
-		request := loadRequest{Archive: r.archive.access(), Scope: r.state.Scope, Range: source, Mappings: overlapping(memories, source.Bounds), TimerShift: r.state.TimerShift}
-		if len(request.Mappings) > 0 {
-			tasks = append(tasks, &task{run: func(ctx context.Context, worker rpc.Caller) error {
-				return request.callUntilDone(ctx, worker, func(loadReply) error { return nil })
-			}})
-		}
-	}
-	return r.share(ctx, r.archive, loadsPerNode, tasks)
-}
-
-func (r *restore) loadRange(ctx context.Context, worker rpc.Caller, index int, request *loadRequest) error {
-	return request.callUntilDone(ctx, worker, func(reply loadReply) error {
-		r.Progress.done.Add(reply.Bytes)
-		if err := r.noteNext(index, reply); err != nil {
-			return err
-		}
-		return r.awaitRoom(ctx)
-	})
-}
-
-func (r *restore) noteNext(index int, reply loadReply) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.state.Next[index] = reply.Next
-	r.state.Findings.add(reply.Findings)
-	if !reply.Save && time.Since(r.savedAt) < loadSlice {
-		return nil
-	}
-	return r.saveState()
-}
-
-// fence shuts out any worker that was given up for lost, which might otherwise
-// wake and put a restored row back over a client's later write.
-func (r *restore) fence(ctx context.Context) error {
-	var written keys.Interval
-	if r.Only != (Selection{}) {
-		written = keys.Prefixed(r.mappings(r.stagings())[0].To)
-	}
-	return persist(ctx, func(ctx context.Context) error { return ingest.Fence(ctx, r.Accounts.Executor, r.state.Scope, written) })
 }
 
 func (r *restore) publish(ctx context.Context) error {

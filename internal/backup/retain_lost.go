@@ -8,7 +8,7 @@ import (
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
-	"strake/internal/partition/server"
+	"strake/internal/partition/server/backups"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -49,7 +49,7 @@ func (r *retention) lostIn(ctx context.Context, m *manifest) (map[lostBytes]bool
 	lost, mappings := map[lostBytes]bool{}, p.mappings(make([]catalog.Staging, len(p.names)))
 	for _, source := range p.ranges {
 		files := r.extentFiles(source)
-		snapshot, err := server.OpenSnapshot(source.Root, source.Bounds, files)
+		snapshot, err := backups.OpenSnapshot(source.Root, source.Bounds, files)
 		if err != nil {
 			return nil, err
 		}

@@ -15,7 +15,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
-	"strake/internal/partition/server"
+	"strake/internal/partition/server/backups"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -98,7 +98,7 @@ func (s *survey) sort() {
 func (s *survey) compacted() map[stream.ExtentID]bool {
 	compacted := map[stream.ExtentID]bool{}
 	for _, p := range s.pieces {
-		tables, _ := server.SnapshotTables(p.Root) // It was read when it was taken.
+		tables, _ := backups.SnapshotTables(p.Root) // It was read when it was taken.
 		for _, table := range tables {
 			compacted[stream.ExtentID(table.ID)] = table.Compacted
 		}
@@ -192,7 +192,7 @@ func (s *survey) cover(ctx context.Context) error {
 
 func (s *survey) snapshot(ctx context.Context, r partition.Range, bounds keys.Interval) error {
 	taken, err := partition.TakeSnapshot.Call(ctx, r.Owner.Peer(s.endpoint), r.Assignment())
-	tables, tablesErr := server.SnapshotTables(taken.Root)
+	tables, tablesErr := backups.SnapshotTables(taken.Root)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil || tablesErr != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"strake/internal/object/account"
+	"strake/internal/object/calendar"
 	"strake/internal/object/catalog"
 	"strake/internal/object/site"
 	"strake/internal/partition/clustertime"
@@ -97,8 +98,8 @@ func (c Cluster) noteDatesOfOtherSites(ctx context.Context, m *manifest) error {
 
 // offsetsOfTables returns the history of each account that has a table among the names. Of a backup from
 // before format 8, it assumes the least offset that its cluster is known to have had.
-func (m *manifest) offsetsOfTables(names []stagedName) map[string]account.Offsets {
-	hasTables, offsets := map[string]bool{}, map[string]account.Offsets{}
+func (m *manifest) offsetsOfTables(names []stagedName) map[string]calendar.Offsets {
+	hasTables, offsets := map[string]bool{}, map[string]calendar.Offsets{}
 	for _, n := range names {
 		hasTables[n.account] = hasTables[n.account] || n.service == catalog.Tables
 	}
@@ -108,7 +109,7 @@ func (m *manifest) offsetsOfTables(names []stagedName) map[string]account.Offset
 		case len(a.Offsets) > 0:
 			offsets[a.Name] = a.Offsets
 		default:
-			offsets[a.Name] = account.Offsets{{Until: m.Ended - int64(m.Offset), Least: min(m.Offset, account.LeastOffset(a.RowRules))}}
+			offsets[a.Name] = calendar.Offsets{{Until: m.Ended - int64(m.Offset), Least: min(m.Offset, account.LeastOffset(a.RowRules))}}
 		}
 	}
 	return offsets
@@ -116,7 +117,7 @@ func (m *manifest) offsetsOfTables(names []stagedName) map[string]account.Offset
 
 // inheritOffsets lets rules tell the age of the entities, whose timestamps are not moved.
 func (r *restore) inheritOffsets(ctx context.Context) error {
-	shifted := map[string]account.Offsets{}
+	shifted := map[string]calendar.Offsets{}
 	for name, history := range r.histories {
 		shifted[name] = history.Shifted(r.shiftOf(name))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/object/account"
+	"strake/internal/object/calendar"
 	"strake/internal/object/catalog"
 	"strake/internal/object/objecttest"
 	"strake/internal/rpc"
@@ -50,7 +51,7 @@ func TestABackupWithoutAHistoryIsTakenToHaveHadItsLeastKnownOffset(t *testing.T)
 		a := account.Account{Name: "acme", RowRules: []account.RowRule{{Offset: ruleOffset}}}
 		m := &manifest{Ended: int64(5 * time.Hour), Offset: time.Hour, Accounts: []accountState{{Account: a}}}
 		got := m.offsetsOfTables([]stagedName{{service: catalog.Tables, account: a.Name}})[a.Name]
-		if !slices.Equal(got, account.Offsets{{Until: int64(4 * time.Hour), Least: want}}) {
+		if !slices.Equal(got, calendar.Offsets{{Until: int64(4 * time.Hour), Least: want}}) {
 			t.Errorf("with a rule at %v, the history is %v", ruleOffset, got)
 		}
 	}

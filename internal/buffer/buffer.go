@@ -67,6 +67,15 @@ func Put(b []byte) {
 	}
 }
 
+// Grow returns b with room for n more bytes. If they have to move, it gives up b, and takes at least half as much again.
+func Grow(b []byte, n int) []byte {
+	if cap(b)-len(b) >= n {
+		return b
+	}
+	defer Put(b)
+	return append(Get(len(b) + max(n, len(b)/2))[:0], b...)
+}
+
 // Join returns head followed by body, in a buffer of their own.
 func Join(head, body []byte) []byte {
 	b := Get(len(head) + len(body))

@@ -14,3 +14,23 @@ func TestEverySizeHasOneClassThatWastesLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestGrowKeepsTheBytesAndMovesSeldom(t *testing.T) {
+	var b []byte
+	moves := 0
+	for i := range 1 << 20 {
+		before := cap(b)
+		b = append(Grow(b, 1), byte(i))
+		if cap(b) != before {
+			moves++
+		}
+	}
+	for i := range b {
+		if b[i] != byte(i) {
+			t.Fatalf("byte %d is %d", i, b[i])
+		}
+	}
+	if moves > 40 {
+		t.Errorf("it moved %d times", moves)
+	}
+}

@@ -144,3 +144,19 @@ func Pool(caFile string) (*x509.CertPool, error) {
 	}
 	return pool, nil
 }
+
+// LeadsTo reports whether some authorities trust a chain's first certificate, or did until it expired. Both are in PEM.
+func LeadsTo(chain, authorities []byte) bool {
+	leaf, err := Parse(chain)
+	if err != nil {
+		return false
+	}
+	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool(), CurrentTime: time.Now()}
+	options.Roots.AppendCertsFromPEM(authorities)
+	options.Intermediates.AppendCertsFromPEM(chain)
+	if options.CurrentTime.After(leaf.NotAfter) { // The nodes may have been given a later one.
+		options.CurrentTime = leaf.NotAfter
+	}
+	_, err = leaf.Verify(options)
+	return err == nil
+}

@@ -14,6 +14,7 @@ import (
 	"strake/internal/format"
 	"strake/internal/node"
 	"strake/internal/object/account"
+	"strake/internal/object/quota"
 	"strake/internal/rpc"
 )
 
@@ -35,9 +36,9 @@ func accountCommand() *cobra.Command {
 // accounts is what the account commands act on.
 type accounts struct {
 	account.Registry
-	cluster *admin.Cluster
-	scales  account.Scales
-	client  *admin.Client
+	cluster   *admin.Cluster
+	estimator quota.Estimator
+	client    *admin.Client
 }
 
 func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) error) *cobra.Command {
@@ -49,7 +50,7 @@ func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) 
 		if err != nil {
 			return err
 		}
-		return act(cmd, accounts{registry, client.Cluster, account.Scales{Endpoint: client.Endpoint, Leader: client.Leader}, client}, args)
+		return act(cmd, accounts{registry, client.Cluster, quota.Estimator{Endpoint: client.Endpoint, Leader: client.Leader}, client}, args)
 	})
 }
 
@@ -65,7 +66,7 @@ func listAccounts(cmd *cobra.Command, a accounts, _ []string) error {
 	if err != nil {
 		return err
 	}
-	weights, unweighed, err := a.scales.Weigh(cmd.Context())
+	weights, unweighed, err := a.estimator.Weigh(cmd.Context())
 	if err != nil {
 		return err
 	}
@@ -92,41 +93,41 @@ type accountUsage struct {
 }
 
 func (u accountUsage) String() string {
-	holds, quota, writes := "not known yet", "default", "allowed"
+	holds, limit, writes := "not known yet", "default", "allowed"
 	if u.Bytes != nil {
 		holds = size(*u.Bytes)
 	}
 	if u.Quota > 0 {
-		quota = size(u.Quota)
+		limit = size(u.Quota)
 	}
 	if u.Full {
 		writes = "refused"
 	}
-	return holds + "\t" + quota + "\t" + writes
+	return holds + "\t" + limit + "\t" + writes
 }
 
 // parseQuota gives zero for the default.
 func parseQuota(text string) (int64, error) {
 	const leastBareBytes = 1 << 20 // Below this, a number alone is likelier to have lost its unit.
-	var quota node.Bytes
+	var limit node.Bytes
 	if text == "default" {
 		return 0, nil
-	} else if err := quota.Set(text); err != nil {
+	} else if err := limit.Set(text); err != nil {
 		return 0, err
-	} else if quota == 0 {
+	} else if limit == 0 {
 		return 0, errors.New("a quota must be above zero, or default")
-	} else if quota < leastBareBytes && !strings.ContainsFunc(text, unicode.IsLetter) {
+	} else if limit < leastBareBytes && !strings.ContainsFunc(text, unicode.IsLetter) {
 		return 0, fmt.Errorf("%s needs a unit, as in %[1]sGiB", text)
 	}
-	return int64(quota), nil
+	return int64(limit), nil
 }
 
 func setQuota(cmd *cobra.Command, a accounts, args []string) error {
-	quota, err := parseQuota(args[1])
+	limit, err := parseQuota(args[1])
 	if err != nil {
 		return err
 	}
-	changed, err := a.SetQuota(cmd.Context(), args[0], quota)
+	changed, err := a.SetQuota(cmd.Context(), args[0], limit)
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func readChosenKey(stdin io.Reader, path string) (key []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if key, err = parseKey(strings.TrimSpace(string(text))); err != nil {
+	if key, err = parseKey(string(text)); err != nil {
 		return nil, fmt.Errorf("the key in %s %w", path, err)
 	}
 	return key, nil
@@ -82,7 +82,11 @@ func readChosenKey(stdin io.Reader, path string) (key []byte, err error) {
 // parseKey reads a key that an operator has chosen. Its errors follow the key's name, and show nothing of it.
 func parseKey(text string) ([]byte, error) {
 	const leastKeyBytes, mostKeyBytes = 32, 256
-	key, err := base64.StdEncoding.DecodeString(text) // It skips line ends, with which openssl wraps a key.
+	var joined strings.Builder
+	for line := range strings.Lines(text) { // openssl wraps a long key.
+		joined.WriteString(strings.TrimSpace(line))
+	}
+	key, err := base64.StdEncoding.DecodeString(joined.String())
 	switch {
 	case err != nil || len(key) < leastKeyBytes || len(key) > mostKeyBytes:
 		return nil, fmt.Errorf("is not %d to %d bytes in Base64", leastKeyBytes, mostKeyBytes)

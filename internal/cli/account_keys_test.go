@@ -15,6 +15,7 @@ func TestAChosenKey(t *testing.T) {
 	utf16 := "\xff\xfe" + strings.Join(strings.Split(key+"\r\n", ""), "\x00") + "\x00"
 	for text, want := range map[string]string{
 		key: secret, "\ufeff " + key + "\r\n": secret, key[:64] + "\n" + key[64:] + "\n": secret, utf16: secret,
+		key[:64] + " \r\n\t" + key[64:] + " \r\n": secret,
 		"": "in Base64", "\n": "in Base64", key[:40]: "in Base64", key + " " + key: "in Base64", "key1 " + key: "in Base64",
 		encode(account.Development().Keys[0]): "emulator",
 	} {

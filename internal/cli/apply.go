@@ -98,7 +98,7 @@ func (p *applyPlan) add(at spot, text string, do func(context.Context) error) {
 func (p *applyPlan) planIssuer(ctx context.Context, at spot, d declaredIssuer, others []oidc.Issuer) oidc.Issuer {
 	issuer := oidc.Issuer{Name: d.Name, URL: d.URL, Audience: cmp.Or(d.Audience, oidc.DefaultAudience)}
 	p.issuers = append(p.issuers, d.Name)
-	if !at.check(issuer.Check()) {
+	if !at.at("name").check(oidc.CheckName(d.Name)) || !at.at("audience").check(oidc.CheckAudience(issuer.Audience)) || !at.at("url").check(issuer.Check()) {
 		return issuer
 	}
 	var old oidc.Issuer

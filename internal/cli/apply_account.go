@@ -46,7 +46,7 @@ func (p *applyPlan) planAccount(ctx context.Context, at spot, d declaredAccount)
 	p.add(at, "", func(ctx context.Context) error {
 		return cmp.Or(p.EnforceAll(ctx, d.Name), catalog.FinishRevocation(ctx, p.Executor, account.KeyScope(d.Name)))
 	})
-	if role := p.present.LinkOf(d.Name).Standing.Role; !role.TakesWrites() { // So the same file serves both sites.
+	if role := p.present.LinkOf(d.Name).Site.Role; !role.TakesWrites() { // So the same file serves both sites.
 		p.steps, p.notes = p.steps[:before], append(p.notes, fmt.Sprintf("%s: left alone, since this site is %s for it", d.Name, role))
 	}
 }
@@ -61,7 +61,7 @@ func (a accountPlan) change(at spot, text string, change func(context.Context) (
 
 // exists asks for a container, a table or a queue, unless the account is new.
 func (a accountPlan) exists(ask func() error) bool {
-	if a.isNew || a.failure != nil || a.at.file.mistake != nil || !a.present.LinkOf(a.old.Name).Standing.Role.TakesWrites() {
+	if a.isNew || a.failure != nil || a.at.file.mistake != nil || !a.present.LinkOf(a.old.Name).Site.Role.TakesWrites() {
 		return false
 	}
 	err := ask()
@@ -300,7 +300,7 @@ func (a accountPlan) hasContainer(name string) bool {
 
 // needs refuses a name that neither the file nor the account has. A second site cannot tell.
 func (a accountPlan) needs(at spot, found bool, what string) {
-	at.need(found || !a.present.LinkOf(a.old.Name).Standing.Role.TakesWrites(), "the account has no %s, and this file declares none", what)
+	at.need(found || !a.present.LinkOf(a.old.Name).Site.Role.TakesWrites(), "the account has no %s, and this file declares none", what)
 }
 
 func (a accountPlan) needsContainer(at spot, name string) {

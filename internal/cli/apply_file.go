@@ -108,6 +108,9 @@ func readDeclaration(path string) (d declaration, top spot, err error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&d); err != nil {
 		return d, top, node.ExplainTOML(path, err)
 	}
+	if len(d.Issuers)+len(d.Accounts) == 0 { // As a template that has failed leaves it.
+		return d, top, fmt.Errorf("%s declares no account and no issuer", path)
+	}
 	return d, spot{file: &declaredFile{path: path, lines: findLines(text)}}, nil
 }
 

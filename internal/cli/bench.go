@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"strake/internal/host"
 	"strake/internal/tools/bench"
 )
 
@@ -97,7 +98,7 @@ func (b *benchFlags) declareTarget(cmd *cobra.Command) {
 func (b *benchFlags) declareLoad(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.IntSliceVar(&b.Rates, "rate", nil, "requests a second, in an open loop; several make stages (default a closed loop)")
-	f.IntVar(&b.Clients, "clients", 0, "the most requests in flight (default 512 in a closed loop, 4096 in an open one)")
+	f.IntVar(&b.Clients, "clients", 0, "the most requests in flight (default 512 in a closed loop; in an open one an eighth of the rate, and at least 4096)")
 	f.DurationVar(&b.Ramp, "ramp", 0, "raise the rate gradually for this long, before each warm-up")
 	f.DurationVar(&b.Warmup, "warmup", 5*time.Second, "load before each stage is timed")
 	f.DurationVar(&b.Duration, "duration", time.Minute, "how long each stage is timed")
@@ -116,6 +117,8 @@ func (b *benchFlags) declareShape(cmd *cobra.Command) {
 	f.IntVar(&b.Shape.Depots, "depots", 12_000, "how many depots")
 	f.IntVar(&b.Shape.DocumentBytes, "document-bytes", 0, "the size of the depots' documents (default 32 to 256 KiB)")
 	f.DurationVar(&b.Shape.Retention, "retention", 0, "delete the depots' new rows and documents after this long (default never)")
+	f.IntVar(&b.Shape.History, "history", 0, "first give the depots this many older rows, which half of the gets and all scans read")
+	f.IntVar(&b.Shape.Repeat, "repeat", 0, "use the --history that an earlier run wrote, with the same --seed, --depots and --shards; each such run needs another number")
 	f.IntVar(&b.Shape.Objects, "objects", 0, "how many rows, blobs or queues (default as above)")
 	f.IntVar(&b.Shape.Bytes, "bytes", 0, "the size of each row, blob or message (default as above)")
 	f.IntVar(&b.Shape.Partitions, "partition-keys", 0, "how many partition keys the rows are spread over")
@@ -129,7 +132,7 @@ func (b *benchFlags) declareShape(cmd *cobra.Command) {
 }
 
 func (b *benchFlags) check() error {
-	counts := append([]int{b.Clients, b.Shape.Objects, b.Shape.Bytes, b.Shape.Partitions, b.Shape.Backlog, b.Shape.DocumentBytes}, b.Rates...)
+	counts := append([]int{b.Clients, b.Shape.Objects, b.Shape.Bytes, b.Shape.Partitions, b.Shape.Backlog, b.Shape.DocumentBytes, b.Shape.History, b.Shape.Repeat}, b.Rates...)
 	switch {
 	case !slices.Contains([]string{"", "depot", "key", "blobs"}, b.Surge.Target):
 		return fmt.Errorf("--surge %s: want depot, key or blobs", b.Surge.Target)
@@ -139,6 +142,8 @@ func (b *benchFlags) check() error {
 		return fmt.Errorf("--shard %d: want 0 to %d", b.Shard, b.Shards-1)
 	case b.Shards > 1 && b.Seed == 0:
 		return errors.New("generators that work together need the same --seed")
+	case b.Shape.Repeat > 0 && (b.Seed == 0 || b.Shape.History == 0):
+		return errors.New("--repeat needs the --seed and --history of the first run")
 	case slices.Min(counts) < 0:
 		return errors.New("rates, counts and sizes cannot be negative")
 	case b.Duration <= 0:
@@ -199,6 +204,7 @@ func (b *benchFlags) run(ctx context.Context) (*bench.Report, error) {
 		}
 	}
 	b.TuneProcess(b.cpus)
+	host.ForgoPreemptionWhileBusy()
 	return bench.Run(ctx, b.Options)
 }
 

@@ -129,12 +129,12 @@ Either way epochs and IDs jump, so that none is used twice.`,
 	}
 	return onCluster(cmd, goingBack(cmd, func(cmd *cobra.Command, client *admin.Client, choice account.Choice, _ []string) error {
 		// This comes first, since it may wait for nodes that are down, and the coordinators may find a leader meanwhile.
-		order, err := client.NextRecovery(cmd.Context())
+		order, err := client.Recovery().NextRecovery(cmd.Context())
 		if err != nil {
 			return err
 		}
 		var waiting []coordinator.Member
-		for _, c := range client.StartedCoordinators(cmd.Context()) {
+		for _, c := range client.Recovery().StartedCoordinators(cmd.Context()) {
 			if c.Condition.Voting {
 				return fmt.Errorf("%s knows of a leader, so there is nothing to recover; if an earlier run was interrupted, see strake status", c.Member.ID)
 			}
@@ -146,13 +146,13 @@ Either way epochs and IDs jump, so that none is used twice.`,
 			return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(waiting))
 		}
 		client.TellOfCoordinators(cmd.Context())
-		if err := client.AllowRecovery(cmd.Context(), waiting, order); err != nil {
+		if err := client.Recovery().AllowRecovery(cmd.Context(), waiting, order); err != nil {
 			return err
 		}
 		if err := client.AwaitLeader(cmd.Context()); err != nil {
 			return fmt.Errorf("%w; if one comes to lead all the same, run strake account reopen", err)
 		}
-		unfenced := memberIDs(client.FenceOldWriters(cmd.Context(), order.Number))
+		unfenced := memberIDs(client.Recovery().FenceOldWriters(cmd.Context(), order.Number))
 		outcome, err := afterLoss(cmd, client, choice, nil)
 		if err != nil {
 			return fmt.Errorf("%w. %s", err, describeUnfenced(unfenced))

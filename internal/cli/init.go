@@ -39,11 +39,13 @@ strake coordinator found --dir DIR. They serve nothing until then.`,
 				for _, n := range cluster.Nodes {
 					fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", n.ID, n.Rack, n.Addr, joinRoles(n.Roles))
 				}
-				fmt.Fprintf(w, "\nCopy each node's folder from %s to its host, and there run: strake node --config <node>/%s\n", options.Dir, local.ConfigFile)
+				fmt.Fprintf(w, "\nCopy each node's folder from %s to %s on its host. It has secrets, so it belongs on no data disk. There run:\n", options.Dir, foldersDir)
+				fmt.Fprintln(w, "   ", startCommand("<node>"))
 				fmt.Fprintln(w, "They serve nothing until you then run, once: strake coordinator found --dir", options.Dir)
 				fmt.Fprintf(w, "The connection string and the admin token are in %s. Keep that directory secret.\n", admin.ClusterFile)
 				if cluster.Encrypted && options.MasterKey == "" {
 					tellToKeepMasterKey(w, options.Dir)
+					fmt.Fprintln(w, "Each coordinator's folder has it too. On machines with one disk, give --master-key a command that fetches it.")
 				}
 				printClientSetUp(w, cluster, "the front-ends or their load balancer")
 			})

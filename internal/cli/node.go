@@ -53,7 +53,7 @@ func nodeCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's "+local.ConfigFile)
 	cmd.Flags().StringVar(&overrides.DataDir, "data-dir", "", "where to keep data, in place of the configuration's data_dir")
-	cmd.Flags().StringVar(&overrides.StateDir, "state-dir", "", "likewise for state_dir")
+	cmd.Flags().StringVar(&overrides.StateDir, "state-dir", "", "likewise for state_dir, which also takes a relative data_dir out of the folder")
 	cmd.Flags().StringVar(&overrides.ID, "id", "", "likewise for id")
 	cmd.Flags().StringVar(&overrides.Rack, "rack", "", "likewise for rack")
 	cmd.Flags().StringVar(&overrides.Host, "host", "", "likewise for network.host")
@@ -97,5 +97,12 @@ func siteFlags(cmd *cobra.Command, site *local.Site) {
 }
 
 func reportNewNode(cmd *cobra.Command, n admin.Node, site local.Site) error {
-	return report(cmd, n, "Copy the folder %s to %s, and there run: strake node --config %s/%s", n.ID, site.Host, n.ID, local.ConfigFile)
+	return report(cmd, n, "Copy the folder %s to %s on %s, and there run: %s", n.ID, foldersDir, site.Host, startCommand(n.ID))
+}
+
+// foldersDir is where a machine keeps its nodes' folders, whose secrets belong on no data disk. The systemd unit has the same paths.
+const foldersDir = "/etc/strake"
+
+func startCommand(id string) string {
+	return fmt.Sprintf("strake node --config %s/%s/%s --state-dir /var/lib/strake/%[2]s", foldersDir, id, local.ConfigFile)
 }

@@ -17,7 +17,6 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/mirror"
-	"strake/internal/wait"
 )
 
 type rebuildReport struct {
@@ -63,7 +62,7 @@ delete what it wrote, keep what they held before it, and rejoin.`,
 				return err
 			}
 		}
-		found, err := client.ReadMirrorOfBranch(cmd.Context(), *branch)
+		found, err := client.Recovery().ReadMirrorOfBranch(cmd.Context(), *branch)
 		if err != nil && len(found.Unread) > 0 {
 			return fmt.Errorf("%w; these could not be read: %s", err, strings.Join(memberIDs(found.Unread), ", "))
 		} else if err != nil {
@@ -96,36 +95,31 @@ func rebuild(cmd *cobra.Command, client *admin.Client, r *rebuildReport, found m
 	}
 	client.TellOfCoordinators(ctx)
 	forgetKeys(cmd, client, choice)
-	d, err := client.Rebuild(ctx, found, choice)
+	rebuilt, err := client.Recovery().Rebuild(ctx, found, choice)
 	if err != nil {
 		return err
 	}
 	if !sure {
-		r.Unfenced = memberIDs(client.FenceOldWriters(ctx, coordinator.Epoch(d.LeastVersion).Recovery()))
-	} else if err := keepLinks(ctx, client, found, d.LeastVersion); err != nil {
+		r.Unfenced = memberIDs(client.Recovery().FenceOldWriters(ctx, coordinator.Epoch(rebuilt.Decision.LeastVersion).Recovery()))
+	} else if err := awaitLinksKept(ctx, client, rebuilt.Lossless); err != nil {
 		r.LinksNotKept = err.Error()
 	}
-	r.Access = awaitReopened(cmd, client, d, reopenWait)
+	r.Access = awaitReopened(cmd, client, rebuilt.Decision, reopenWait)
 	if sure && r.Access != accessClosed { // Any choice was for an earlier loss.
 		r.Access = accessUnchanged
 	}
 	return nil
 }
 
-// keepLinks does so only if every node has been read. Otherwise one old disk could have hidden a loss, and two sites would differ unseen.
-func keepLinks(ctx context.Context, client *admin.Client, found mirror.Finding, after uint64) error {
-	before, err := admin.LeastVersionOf(found)
-	if err != nil || len(found.Unread) > 0 {
-		return err
+// awaitLinksKept does what the leader does too, unless that runs 0.8.0.
+func awaitLinksKept(ctx context.Context, client *admin.Client, lossless site.Lossless) error {
+	if lossless.To == 0 {
+		return nil
 	}
-	const timeout = 30 * time.Second // The ranges are changing owners.
+	const timeout = 30 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for executor := client.Executor(ctx); ; {
-		if err := site.KeepLinks(ctx, executor, before, after); err == nil || wait.Sleep(ctx, time.Second) != nil {
-			return err
-		}
-	}
+	return lossless.AwaitLinksKept(ctx, client.Executor(ctx))
 }
 
 func describeUnfenced(nodes []string) string {
@@ -187,7 +181,7 @@ func (r rebuildReport) write(w io.Writer) {
 		fmt.Fprintln(w, describeUnfenced(r.Unfenced))
 	}
 	if r.LinksNotKept != "" {
-		fmt.Fprintf(w, "An account with a second site may have to be unlinked and linked again, since its link could not be kept: %s.\n", r.LinksNotKept)
+		fmt.Fprintf(w, "Replication to or from a second site goes on once the accounts' ranges are served, unless the leader runs 0.8.0: %s.\n", r.LinksNotKept)
 	}
 	if len(r.UnknownNodes) > 0 {
 		fmt.Fprintf(w, "These belong to another founding, and are not used: %s. Keep their disks as they are, and %s.\n",

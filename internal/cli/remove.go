@@ -186,7 +186,7 @@ func knownKeys(ctx context.Context, client *admin.Client, rotate bool) (keys []k
 
 func knownKeysOf(ctx context.Context, registry account.Registry, cluster *admin.Cluster, a account.Account, rotate bool) (keys []knownKey, err error) {
 	var remedy string
-	if a.Link != nil && !a.Link.Standing.Role.TakesWrites() {
+	if a.Link != nil && !a.Link.Site.Role.TakesWrites() {
 		rotate, remedy = false, remedyAtPrimary
 	}
 	for slot, key := range a.Keys {

@@ -9,6 +9,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/object/account"
 	"strake/internal/object/objecttest"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/stream"
 	"strake/test/must"
@@ -25,7 +26,7 @@ func TestANodeThatIsAlsoACoordinatorIsNotRemoved(t *testing.T) {
 func TestARemovalReplacesTheUnusedKeyOfALinkedAccountToo(t *testing.T) {
 	a := account.Account{Name: "acme", Keys: [][]byte{[]byte("first"), nil}}
 	registry := account.Registry{Executor: objecttest.NewStore(), Configured: []account.Account{a}, Random: rand.Reader}
-	a.Link = &account.Link{Standing: partition.Standing{Term: 1, Role: partition.Primary}}
+	a.Link = &replication.Link{Site: partition.SiteRole{Term: 1, Role: partition.Primary}}
 	must.Get(knownKeysOf(t.Context(), registry, new(admin.Cluster), a, true))
 	if len(must.Get(registry.List(t.Context()))[0].Keys[1]) == 0 {
 		t.Error("the other site keeps the stand-in that the node knew")

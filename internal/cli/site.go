@@ -15,6 +15,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/object/site"
 )
 
@@ -161,7 +162,7 @@ func promote(cmd *cobra.Command, a accounts, name string, choice account.Choice,
 	if here.RenewAccess && name == a.cluster.Account {
 		recordOwnKeys(cmd, a.client)
 	}
-	if link := before.LinkOf(name); link.State() == account.Promoted {
+	if link := before.LinkOf(name); link.State() == replication.Promoted {
 		newProgress(cmd).say("This site had been promoted already, so access stays as that left it. strake account keys %s shows the keys.", name)
 	} else if here.RenewAccess {
 		newProgress(cmd).say("Access has been renewed. strake account keys %s shows the new keys.", name)
@@ -190,7 +191,7 @@ func (a accounts) showSite(cmd *cobra.Command, name string, err error) error {
 	if err != nil {
 		return err
 	}
-	var link account.Link
+	var link replication.Link
 	if found.Link != nil {
 		link = *found.Link
 	}
@@ -198,22 +199,22 @@ func (a accounts) showSite(cmd *cobra.Command, name string, err error) error {
 	if err != nil {
 		return err
 	}
-	described := map[string]any{"account": name, "role": link.Standing.Role.String(), "term": link.Standing.Term, "seeding": link.Seeding, "deposed": link.Deposed}
+	described := map[string]any{"account": name, "role": link.Site.Role.String(), "term": link.Site.Term, "seeding": link.Seeding, "deposed": link.Deposed}
 	described["state"], described["untold_sites"] = link.State(), len(link.Partings)
 	if lastSync != 0 {
 		described["last_sync_time"] = lastSync.Time().Truncate(time.Second) // As Last-Modified is, or a later write could seem earlier.
 	}
 	return show(cmd, described, func(w io.Writer) {
-		fmt.Fprintf(w, "This cluster:\t%s, in term %d\n", link.Standing.Role, link.Standing.Term)
+		fmt.Fprintf(w, "This cluster:\t%s, in term %d\n", link.Site.Role, link.Site.Term)
 		fmt.Fprintf(w, "State:\t%s\n", link.State())
 		if len(link.Partings) > 0 {
 			fmt.Fprintln(w, "Not told yet:\ta cluster whose link has ended is out of reach, and may serve the account to its old keys until it hears")
 		}
 		switch {
-		case link.State().Is(account.Claimed, account.Wiping):
+		case link.State().Is(replication.Claimed, replication.Wiping):
 		case link.Ended:
 			fmt.Fprintln(w, "The other cluster:\thas ended the link")
-		case link.State().Is(account.Seeding, account.Filling):
+		case link.State().Is(replication.Seeding, replication.Filling):
 			fmt.Fprintln(w, "The secondary:\tis being seeded")
 		case link.Deposed:
 			fmt.Fprintln(w, "The other cluster:\thas been promoted")

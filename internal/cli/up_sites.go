@@ -65,7 +65,7 @@ func linkOnce(ctx context.Context, fromDir, toDir string) error {
 	defer done()
 	return withPair(ctx, from, toDir, from.Cluster.Account, func(ctx context.Context, pair site.Pair) error {
 		accounts, err := account.Load(ctx, pair.From.Accounts.Executor, account.Snapshot{})
-		if err != nil || accounts.LinkOf(pair.Account).Standing.Term > 0 {
+		if err != nil || accounts.LinkOf(pair.Account).Site.Term > 0 {
 			return err
 		}
 		return pair.Link(ctx, false)

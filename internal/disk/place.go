@@ -11,18 +11,18 @@ import (
 // if none is. It is empty if the system does not say what is mounted.
 func Place(dir string) string {
 	mounts, _ := os.ReadFile("/proc/self/mountinfo")
-	entry, place := placeAmong(string(mounts), resolve(dir))
+	entry, place := placeAmong(string(mounts), Resolve(dir))
 	return strings.TrimSpace(entry + " " + place)
 }
 
-// resolve follows the links in as much of path as exists.
-func resolve(path string) string {
+// Resolve makes path absolute, and follows the links in as much of it as exists.
+func Resolve(path string) string {
 	path, _ = filepath.Abs(path) // It fails only without a working directory, and then no mount matches.
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		return resolved
 	}
 	if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(resolve(parent), filepath.Base(path))
+		return filepath.Join(Resolve(parent), filepath.Base(path))
 	}
 	return path
 }

@@ -2,7 +2,8 @@ package experiment
 
 import "time"
 
-// These two gain nothing. They add costs of known size, which show what a measurement can see (journal/experiments.md).
+// These two are off because they only waste time. Turn them on beside a real switch: their costs are known,
+// so they show how small an effect the measurement can see. See journal/experiments.md.
 var smallCost, largeCost = New("cost-2us"), New("cost-10us")
 
 // PlantCosts is called once for each request of a client.

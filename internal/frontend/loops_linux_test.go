@@ -29,7 +29,7 @@ type placeRecorder struct {
 }
 
 func (p *placeRecorder) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
-	p.onLoop.Store(command.Name, loop.StayOf(ctx).OnLoop())
+	p.onLoop.Store(command.Name, loop.HandleOf(ctx).OnLoop())
 	return p.Executor.Execute(ctx, command, request)
 }
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/object/account"
+	"strake/internal/object/quota"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
@@ -21,13 +21,13 @@ func TestNoEstimateOfRoomCausesA4xx(t *testing.T) {
 		partition.WeighForQuota.Serve(endpoint, func(context.Context, partition.QuotaRequest) (partition.Weighing, error) {
 			return partition.Weighing{Weights: partition.Weights{"acme": held}}, nil
 		})
-		deputy := account.Deputy{
-			Warden: account.Warden{Scales: account.Scales{Endpoint: endpoint, Leader: endpoint.Peer("no leader")}, Executor: s, Log: slog.New(slog.DiscardHandler)},
-			Has:    func([]byte) bool { return true }, Routes: func() []partition.Route { return []partition.Route{{Addr: "owner"}} },
+		fallback := quota.Fallback{
+			Enforcer: quota.Enforcer{Estimator: quota.Estimator{Endpoint: endpoint, Leader: endpoint.Peer("no leader")}, Executor: s, Log: slog.New(slog.DiscardHandler)},
+			Has:      func([]byte) bool { return true }, Routes: func() []partition.Route { return []partition.Route{{Addr: "owner"}} },
 			FreeCapacityBytes: func() int64 { return 1 << 30 }, MeasureRoom: func(context.Context) (int64, bool, bool) { return 0, true, true },
 		}
 		must.Get(s.registry.Create(s.Context(), "other"))
-		go deputy.Run(s.Context())
+		go fallback.Run(s.Context())
 		send := func(want int) {
 			s.Helper()
 			s.expect(want, "POST "+queueURL+"jobs/messages?"+s.accountSignature(0), "<QueueMessage><MessageText>a</MessageText></QueueMessage>")

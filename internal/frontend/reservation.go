@@ -88,7 +88,7 @@ func (r *replyRoom) settle(state *rest.State, command *partition.Command, kept i
 		r.memory.Cover(needed) // From now on the reservation is in use, and is not given up for a wait.
 	}
 	if needed > maxLoopFootprint {
-		state.Stay().Leave()
+		state.LoopHandle().Leave()
 	}
 	r.memory.Keep(max(r.before, kept+needed))
 }

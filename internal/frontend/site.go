@@ -9,6 +9,7 @@ import (
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	objectsite "strake/internal/object/site"
 	"strake/internal/partition"
 )
@@ -21,7 +22,7 @@ var (
 // admitAtSite keeps clients from taking a secondary for the primary.
 func (f *Frontend) admitAtSite(r *rest.Request) error {
 	switch link := f.auth.Link(r.Account); {
-	case link == nil || link.Standing.Role == partition.Alone:
+	case link == nil || link.Site.Role == partition.Alone:
 		return nil
 	case r.Secondary && !r.OnlyReads() && r.Method != http.MethodOptions:
 		return errSecondaryIsReadOnly
@@ -71,7 +72,7 @@ func (f *Frontend) receiveFromSite(w *rest.Response, r *rest.Request) error {
 	ctx := r.Context()
 	ctx.Done()                                                                      // Its commands run side by side, so it leaves the loops.
 	accounts := account.Registry{Executor: f.router, Configured: f.config.Accounts} // A secondary takes what its primary has acknowledged, whatever the quota.
-	receiver := objectsite.Receiver{Accounts: accounts, Format: f.config.Format, Settled: &f.settled, Reload: func() (*account.Link, error) {
+	receiver := objectsite.Receiver{Accounts: accounts, Format: f.config.Format, Settled: &f.settled, Reload: func() (*replication.Link, error) {
 		err := f.auth.Refresh(ctx)
 		return f.auth.Link(r.Account), err
 	}}

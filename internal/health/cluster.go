@@ -28,6 +28,7 @@ type cluster struct {
 	edition      int64     // Of the standings. It begins at random, so that no two leaders have the same.
 	spacing      int       // See advice.Spacing.
 	saturatedAt  time.Time // When any node last said that it could not keep up.
+	linkRate     linkRate
 	lastEjection struct {
 		at   time.Time
 		rack string
@@ -46,7 +47,9 @@ type node struct {
 	machine              *machine  // Nil until then.
 	strain               Strain
 	lost                 float64
-	linkUse              LinkUse
+	carried              int64 // See report.Carried.
+	sustained            int64 // Its mean over some seconds.
+	linkIsFull           bool
 	servesClients        bool
 	backlog              time.Duration
 	overloaded           bool
@@ -101,8 +104,10 @@ func (c *cluster) hear(r report, now time.Time) {
 	if from.heardAt.IsZero() {
 		from.machine = c.machineOf(r.From.Addr, r.Machine, now)
 	}
+	from.sustained = sustain(from.sustained, min(from.carried, r.Carried), now.Sub(from.heardAt))
+	c.linkRate.observe(from.sustained, r.Tested, now)
 	from.member, from.heardAt, from.backlog, from.typical = r.From, now, r.Backlog, r.Typical
-	from.overloaded, from.lost, from.linkUse, from.servesClients = r.Overloaded, r.Lost, r.LinkUse, r.ServesClients
+	from.overloaded, from.lost, from.carried, from.servesClients = r.Overloaded, r.Lost, r.Carried, r.ServesClients
 	probed, answering, isolated := c.countFindings(from, r.Findings, now)
 	if !isolated {
 		from.isolatedSince = time.Time{}
@@ -125,7 +130,7 @@ func (c *cluster) hear(r report, now time.Time) {
 			}
 			if !credible {
 				f = finding{}
-			} else if n.linkUse.IsFull() && n.isReporting(now) {
+			} else if n.linkIsFull {
 				f.Slow = nil
 			}
 			n.crowd = len(c.ring) / neighboursPerNode
@@ -197,6 +202,7 @@ func (c *cluster) forget(addr string, n *node) {
 }
 
 func (c *cluster) evaluate(n *node, now time.Time) {
+	n.linkIsFull = c.linkRate.isFilledBy(n.carried) && n.isReporting(now)
 	diagnosis := n.weigh(now)
 	n.followAlarms(now)
 	if diagnosis.state > n.state && (c.isPremature(diagnosis.state, n, now) || c.isShared(diagnosis.state, n, now)) {
@@ -242,7 +248,7 @@ func (n *node) status(now time.Time) Status {
 	status := Status{
 		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
 		Failures: n.failures, Overdue: n.overdue, ReachableByPeers: n.isReachableByPeers(now),
-		PartiallyPartitioned: n.partiallyPartitioned && n.isReporting(now), Strain: n.strain, LinkUse: n.linkUse,
+		PartiallyPartitioned: n.partiallyPartitioned && n.isReporting(now), Strain: n.strain, LinkIsFull: n.linkIsFull,
 	}
 	if n.machine != nil {
 		status.Stolen = n.machine.stolen

@@ -143,6 +143,9 @@ func (s *session) exchange(r report) (a advice, err error) {
 	}
 	now := time.Now()
 	s.cluster.hear(r, now)
+	if r.Tested > 0 {
+		s.log.Info("a node has measured its link", "peer", r.From.ID, "bytes_per_second", r.Tested, "most_of_any_link", s.cluster.linkRate.latest.rate)
+	}
 	return s.cluster.advise(r, now), nil
 }
 

@@ -46,16 +46,16 @@ func (s State) String() string {
 type Status struct {
 	Node                 rpc.Node      `cbor:"Node"` // Only Addr is set if the node has never reported to this failure detector.
 	State                State         `cbor:"State"`
-	Seen                 string        `cbor:"Seen"`             // What its callers last held against it.
-	For                  time.Duration `cbor:"For"`              // How long it has been in this state.
-	Left                 time.Duration `cbor:"Left"`             // Of its probation, while it is Recovering.
-	Overdue              bool          `cbor:"Overdue"`          // Callers in two racks have waited a third of the time that would make it Unreachable.
-	ReachableByPeers     bool          `cbor:"Vouched"`          // Its reports have stopped, but it answers callers in two racks. The leader's link may be at fault.
-	PartiallyPartitioned bool          `cbor:"HemmedIn"`         // Its links reach too few racks for a write, though the nodes beyond them are well.
-	Failures             int           `cbor:"Failures"`         // Since it was last healthy for long.
-	Strain               Strain        `cbor:"Strain,omitempty"` // Of its machine. If the node is otherwise Healthy, Seen, Left and Failures are the machine's.
-	Stolen               float64       `cbor:"Stolen,omitempty"` // How much more of its time its machine usually loses than others do.
-	LinkUse              LinkUse       `cbor:"LinkUse,omitempty"`
+	Seen                 string        `cbor:"Seen"`                 // What its callers last held against it.
+	For                  time.Duration `cbor:"For"`                  // How long it has been in this state.
+	Left                 time.Duration `cbor:"Left"`                 // Of its probation, while it is Recovering.
+	Overdue              bool          `cbor:"Overdue"`              // Callers in two racks have waited a third of the time that would make it Unreachable.
+	ReachableByPeers     bool          `cbor:"Vouched"`              // Its reports have stopped, but it answers callers in two racks. The leader's link may be at fault.
+	PartiallyPartitioned bool          `cbor:"HemmedIn"`             // Its links reach too few racks for a write, though the nodes beyond them are well.
+	Failures             int           `cbor:"Failures"`             // Since it was last healthy for long.
+	Strain               Strain        `cbor:"Strain,omitempty"`     // Of its machine. If the node is otherwise Healthy, Seen, Left and Failures are the machine's.
+	Stolen               float64       `cbor:"Stolen,omitempty"`     // How much more of its time its machine usually loses than others do.
+	LinkIsFull           bool          `cbor:"LinkIsFull,omitempty"` // It carries most of what a sound link can.
 }
 
 // StateForData is the state by which replicas are placed and read. A strained machine is as bad for those as a slow disk.

@@ -27,7 +27,7 @@ const (
 	slowSeverity, severityDecay = starvedAbove, 0.994
 
 	// Each change of places moves a machine's ranges. So one that counts gives way only to
-	// one that is losing displacingLoss of its time, and incumbency times as much as itself.
+	// one that is losing displacingLoss of its time, and incumbency times as much as itself, or at which requests queue.
 	displacingLoss, incumbency = 0.35, 1.5
 )
 
@@ -66,6 +66,7 @@ type machine struct {
 	nodes         []*node
 	lost          float64
 	servesClients bool
+	isSaturated   bool    // Some node of it has more work than it can do.
 	stolen        float64 // See Status.Stolen.
 	strain        Strain
 	unready       bool // Its front-ends are to fail their readiness checks.
@@ -97,10 +98,10 @@ func (c *cluster) judgeMachines(now time.Time) {
 		m.advance(typical, now)
 		m.stolen = max(0, m.usualLoss-usual-harmlessLoss)
 		if m.Left > 0 { // It may be past the cap, and look sound for having been emptied.
-			m.stolen = max(m.stolen, m.Severity)
+			m.stolen = max(m.stolen, m.Severity, starvedAbove)
 		}
 	}
-	slices.SortStableFunc(machines, func(a, b *machine) int { return cmp.Compare(b.rank(), a.rank()) })
+	slices.SortStableFunc(machines, func(a, b *machine) int { return cmp.Compare(b.rank(typical), a.rank(typical)) })
 
 	soundInRack, frontends := map[string]int{}, 0
 	for _, m := range machines {
@@ -133,7 +134,7 @@ func (c *cluster) judgeMachines(now time.Time) {
 // gatherMachines returns those that have nodes in the ring, in its order.
 func (c *cluster) gatherMachines(now time.Time) (machines []*machine) {
 	for _, m := range c.machines {
-		m.nodes, m.lost, m.servesClients = m.nodes[:0], 0, false
+		m.nodes, m.lost, m.servesClients, m.isSaturated = m.nodes[:0], 0, false, false
 	}
 	for _, n := range c.ring {
 		m := n.machine
@@ -141,6 +142,7 @@ func (c *cluster) gatherMachines(now time.Time) (machines []*machine) {
 			machines = append(machines, m)
 		}
 		m.nodes, m.servesClients = append(m.nodes, n), m.servesClients || n.servesClients
+		m.isSaturated = m.isSaturated || n.isSaturated(now)
 		if n.isReporting(now) {
 			m.lost = max(m.lost, n.lost)
 		}
@@ -163,9 +165,12 @@ func (c *cluster) setStrain(m *machine, strain Strain) {
 
 func (m *machine) rack() string { return m.nodes[0].member.Rack }
 
-func (m *machine) rank() float64 {
+func (m *machine) rank(typical float64) float64 {
 	const tieBreak = 0.01
-	if m.strain != Unstrained {
+	switch {
+	case m.isSaturated && m.isStarved(typical):
+		return incumbency + m.lost
+	case m.strain != Unstrained:
 		return max(displacingLoss+tieBreak*m.Severity, incumbency*m.lost)
 	}
 	return max(m.lost, min(m.Severity, displacingLoss))
@@ -178,7 +183,7 @@ func (m *machine) isStarved(typical float64) bool {
 // slowNode returns a node that is slow just now, though no node of the machine has more work than it can do.
 func (m *machine) slowNode(now time.Time) *node {
 	i := slices.IndexFunc(m.nodes, func(n *node) bool { return n.state == FailSlow && now.Sub(n.slowAt[Probe]) <= 2*interval })
-	if i < 0 || slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isSaturated(now) }) {
+	if i < 0 || m.isSaturated {
 		return nil
 	}
 	return m.nodes[i]

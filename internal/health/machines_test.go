@@ -92,7 +92,7 @@ func TestAMachineBeyondTheCapIsStillTheLastChoice(t *testing.T) {
 	f := newFleet(5, 5, .4, 0, 0, 0, 0)
 	f.run(time.Second)
 	f.lost[0], f.lost[1] = 0, .7
-	f.run(10 * time.Second)
+	f.run(50 * time.Second)
 	if status := f.nodes["m0:1"].status(f.now); status.Strain != Unstrained || status.Stolen < starvedAbove {
 		t.Errorf("the first machine has %+v", status)
 	}
@@ -137,5 +137,15 @@ func TestOnlyLastingPausesThatAProcessHasNotCausedStarveIt(t *testing.T) {
 		if starved := s.share() > starvedAbove; starved != tc.starved {
 			t.Errorf("%s: it has lost %.2f", name, s.share())
 		}
+	}
+}
+
+func TestAStarvedMachineWithAQueueTakesAnEmptiedMachinesPlace(t *testing.T) {
+	f := newFleet(5, 5, .5, 0, 0, 0, 0)
+	f.run(time.Second)
+	f.lost[0], f.lost[1], f.nodes["m1:0"].saturatedAt = 0, .3, f.now
+	f.run(2 * interval)
+	if strained, _ := f.verdicts(); !slices.Equal(strained, []int{1}) {
+		t.Errorf("%v are strained", strained)
 	}
 }

@@ -43,8 +43,8 @@ type Config struct {
 	// Stolen is as host.Stolen, and SpareProcessors as host.IdleProcessors. Without the second, pauses are not counted.
 	Stolen, SpareProcessors func() float64
 
-	// LinkUse is as host.LinkUse, or nil.
-	LinkUse func() float64
+	// LinkTraffic is as host.LinkTraffic, or nil.
+	LinkTraffic func() int64
 
 	ServesClients bool // The node is a front-end.
 
@@ -90,7 +90,7 @@ type Monitor struct {
 	overloads    uint16        // A bit for each interval, the latest lowest.
 	typical      time.Duration // See report.Typical.
 	starvation   starvation
-	linkUse      LinkUse
+	link         linkMeter
 	standing     standing
 	edition      int64 // These three are as in the last advice.
 	machine      machineRecord
@@ -174,6 +174,7 @@ func (m *Monitor) Uptime() time.Duration { return time.Since(m.started) }
 // Run answers probes, sends them, and reports to the failure detector, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
 	m.config.Endpoint.Handle(probe, m.answerProbe)
+	m.config.Endpoint.Handle(discard, func(call rpc.Call, _ []byte) { call.Reply(nil) })
 	m.config.Endpoint.Handle(lookClosely, func(call rpc.Call, addr []byte) {
 		if len(addr) == 0 {
 			m.reportDue.Notify()
@@ -287,10 +288,7 @@ func (m *Monitor) endIntervalLocked(number int, now time.Duration) {
 	mayAsk := !m.resting.Load() && (isRegular || !isIdle || m.overloads != 0 || m.worstLateness >= closeInterval)
 	m.measureBacklogLocked(mayAsk)
 	m.starvation.endInterval(&m.config, mayAsk || m.starvation.share() >= calmBelow/intervalsPerReport, now)
-	wasFull := m.linkUse.IsFull()
-	if mayAsk && m.config.LinkUse != nil {
-		m.linkUse = m.linkUse.next(LinkUse(m.config.LinkUse()))
-	}
+	hasLinkNews := mayAsk && m.config.LinkTraffic != nil && m.link.observe(m.config.LinkTraffic())
 	m.cutOff.Store(m.isCutOffLocked())
 	for _, w := range m.prober.watches {
 		w.observeUnfinishedSync()
@@ -302,7 +300,7 @@ func (m *Monitor) endIntervalLocked(number int, now time.Duration) {
 	hasLateAppend := slices.ContainsFunc(m.peers, func(p *Peer) bool { return p.late[Append].Load() })
 	isUnadvised := now-m.advisedAt > reportLife || len(m.prober.watches) == 0
 	isNewlyStarved := m.starvation.share() > starvedAbove && m.machine.Left == 0
-	if isRegular || isUnadvised || isNewlyStarved || wasFull != m.linkUse.IsFull() || hasLateAppend || len(m.slow) > 0 || m.overloads != 0 && number%2 == 0 || m.prober.isAmiss(now) {
+	if isRegular || isUnadvised || isNewlyStarved || hasLinkNews || hasLateAppend || len(m.slow) > 0 || m.overloads != 0 && number%2 == 0 || m.prober.isAmiss(now) {
 		m.reportDue.Notify()
 	}
 }

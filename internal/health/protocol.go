@@ -18,6 +18,9 @@ var (
 	// lookClosely is the failure detector's call to a node's watchers, when anyone's probe of it is late. It carries an alert's subject.
 	lookClosely = rpc.Method{ID: 0x0706, Name: "health.look-closely", Lane: rpc.Control}
 
+	// discard is answered with nothing, whatever it carries. See testLink.
+	discard = rpc.Method{ID: 0x0707, Name: "health.discard", Lane: rpc.Bulk}
+
 	// SyncProbe is served by extent nodes. They answer with nothing, once they have synced the disk that takes logs.
 	SyncProbe = rpc.Method{ID: 0x0704, Name: "health.sync", Lane: rpc.Control}
 )
@@ -31,9 +34,10 @@ type report struct {
 	Typical    time.Duration `cbor:"Typical"`    // Its probes' mean in the last interval, for the median peer.
 	Findings   []finding     `cbor:"Findings"`
 
-	Lost          float64       `cbor:"Lost,omitempty"`   // See starvation.
-	Machine       machineRecord `cbor:"Machine,omitzero"` // As it was last told.
-	LinkUse       LinkUse       `cbor:"LinkUse,omitempty"`
+	Lost          float64       `cbor:"Lost,omitempty"`    // See starvation.
+	Machine       machineRecord `cbor:"Machine,omitzero"`  // As it was last told.
+	Carried       int64         `cbor:"Carried,omitempty"` // Bytes a second, by its machine's link.
+	Tested        int64         `cbor:"Tested,omitempty"`  // The same in a test that has just ended.
 	ServesClients bool          `cbor:"ServesClients,omitempty"`
 	Edition       int64         `cbor:"Edition,omitempty"` // Of the standings that it has.
 }
@@ -80,6 +84,8 @@ type advice struct {
 
 	Machine machineRecord `cbor:"Machine,omitzero"`  // The node's own.
 	Unready bool          `cbor:"Unready,omitempty"` // Its machine is strained, and enough other front-ends are ready.
+
+	TestLink bool `cbor:"TestLink,omitempty"`
 
 	// Spacing is how many times longer than usual to wait between close probes.
 	Spacing int `cbor:"Spacing,omitempty"`

@@ -29,6 +29,9 @@ func (m *Monitor) runReports(ctx context.Context) {
 		if err == nil {
 			m.tell(func(now time.Duration) {
 				m.followLocked(advice, now)
+				if advice.TestLink {
+					m.testLinkLocked(ctx)
+				}
 				if now-sentAt < lateReport {
 					return
 				}
@@ -48,8 +51,10 @@ func (m *Monitor) takeReport() report {
 	r := report{
 		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: m.backlog.Load().peak,
 		Overloaded: bits.OnesCount16(m.overloads) >= slowIntervals-1, // Sooner than it could be found slow.
-		LinkUse:    m.linkUse, Lost: m.starvation.share(), Machine: m.machine, ServesClients: m.config.ServesClients, Edition: m.edition,
+		Carried:    m.link.carried, Tested: m.link.tested,
+		Lost: m.starvation.share(), Machine: m.machine, ServesClients: m.config.ServesClients, Edition: m.edition,
 	}
+	m.link.reported, m.link.tested = m.link.carried, 0
 	reaches := map[*Peer]reach{}
 	for _, w := range m.prober.watches {
 		w.reported = w.reach

@@ -67,6 +67,7 @@ func (c *cluster) advise(r report, now time.Time) advice {
 	if watcher.place < 0 {
 		return a
 	}
+	a.TestLink = c.shouldTestLink(watcher, r, now)
 	a.Phase = phasePerPlace * time.Duration(min(watcher.place, len(c.ring)-watcher.place))
 	for step := 1; step <= min(watchersPerNode, len(c.ring)-1); step++ {
 		n := c.ring[(watcher.place+step)%len(c.ring)]

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -85,6 +86,16 @@ func sleeps(usage *syscall.Rusage) int64 {
 	return usage.Nvcsw
 }
 
+// YieldInPlace lets the goroutines run that wait for the caller's processor, and keeps Go from preempting the caller for another
+// 10 ms. Unlike runtime.Gosched it wakes no other thread, and does nothing for goroutines that wait in Go's global queue.
+func YieldInPlace() {
+	if plain {
+		runtime.Gosched()
+	} else {
+		goyield()
+	}
+}
+
 // The runtime has promised to keep these as they are: see go.dev/issue/67401.
 
 //go:linkname entersyscallblock runtime.entersyscallblock
@@ -95,6 +106,9 @@ func exitsyscall()
 
 //go:linkname entersyscall runtime.entersyscall
 func entersyscall()
+
+//go:linkname goyield runtime.goyield
+func goyield()
 
 //go:linkname nanotime runtime.nanotime
 func nanotime() int64

@@ -9,7 +9,7 @@ package host
 var plain bool
 
 // UsePlainRuntime switches off all that relies on the internals of Go's runtime for speed: giving up a processor
-// before a disk call, keeping one through a short wait, preparing the heap, and the exit port. Call it at the start, before anything else here.
+// before a disk call, keeping one through a short wait, preparing the heap, yielding in place, looking into closures, and the exit port. Call it at the start, before anything else here.
 func UsePlainRuntime() { plain = true }
 
 // IsPlainRuntime reports whether UsePlainRuntime has been called.

@@ -14,6 +14,9 @@ func PrepareHeap(_, _ int64) {}
 // ShortenTimeSlices does nothing on this system.
 func ShortenTimeSlices() {}
 
+// ForgoPreemptionWhileBusy does nothing on this system.
+func ForgoPreemptionWhileBusy() {}
+
 // RaisePriority does nothing on this system.
 func RaisePriority() {}
 

@@ -98,7 +98,7 @@ func (a Access) settleKey(ctx context.Context, cluster *admin.Cluster) (first, s
 	}
 	encode := base64.StdEncoding.EncodeToString
 	first, second = encode(own.Keys[0]), encode(own.Keys[1])
-	if wanted := a.key(first); wanted != first && rows.LinkOf(own.Name).Standing.Role.TakesWrites() {
+	if wanted := a.key(first); wanted != first && rows.LinkOf(own.Name).Site.Role.TakesWrites() {
 		key, _ := base64.StdEncoding.DecodeString(wanted)
 		_, err = registry.SetKey(ctx, own.Name, 0, key)
 		first = wanted

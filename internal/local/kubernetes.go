@@ -167,6 +167,9 @@ func DescribePods(dir, podsFile string) error {
 	if p.nodes, err = readPods(podsFile); err != nil {
 		return err
 	}
+	if err := disk.MakeDirs(filepath.Join(dir, templateFolder)); err != nil {
+		return err
+	}
 	lock, err := lockDescription(dir)
 	if err != nil {
 		return err
@@ -193,8 +196,12 @@ func DescribePods(dir, podsFile string) error {
 	}
 	cluster.Dashboard = cluster.With(admin.Frontend)[0].Admin
 	cluster.SetKeys(cluster.Key, cluster.SecondKey)
-	for _, name := range []string{admin.CAFile, admin.NodeCAFile, admin.OperatorCertFile, admin.OperatorKeyFile} { // Links follow a renewal.
-		if err := os.Symlink(filepath.Join(filepath.Dir(podsFile), name), filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+	mounted := map[string]string{admin.OwnCertificateFile: "tls.crt"} // That link dangles unless the chart has tls.httpsSecret.
+	for _, name := range []string{admin.CAFile, admin.NodeCAFile, admin.OperatorCertFile, admin.OperatorKeyFile} {
+		mounted[name] = name
+	}
+	for name, file := range mounted { // Links follow a renewal.
+		if err := os.Symlink(filepath.Join(filepath.Dir(podsFile), file), filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}

@@ -148,6 +148,7 @@ func checkPorts(cluster *admin.Cluster) error {
 		if err != nil {
 			return err
 		}
+		node.AwaitPorts(config)
 		for _, port := range config.Ports() {
 			listener, err := net.Listen("tcp", config.Network.Addr(port.Number))
 			if err != nil {

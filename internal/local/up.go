@@ -38,7 +38,7 @@ func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admi
 	if err := os.MkdirAll(options.Dir, 0o755); err != nil {
 		return err
 	}
-	pidFile, err := node.ClaimPIDFile(filepath.Join(options.Dir, upPIDFile))
+	pidFile, err := node.LockPIDFile(filepath.Join(options.Dir, upPIDFile))
 	if err != nil {
 		return err
 	}

@@ -11,14 +11,14 @@ import (
 )
 
 // once has a coroutine call body at its first wake, and returns a channel that is closed afterwards.
-func once(g *Group, body func(Stay)) <-chan struct{} {
+func once(g *Group, body func(Handle)) <-chan struct{} {
 	c, done := new(Coroutine), make(chan struct{})
 	var called bool
-	c.Init(g, Intake, func(stay Stay) {
+	c.Init(g, Intake, func(handle Handle) {
 		if !called {
 			called = true
 			defer close(done)
-			body(stay)
+			body(handle)
 		}
 	})
 	c.Wake()
@@ -27,17 +27,17 @@ func once(g *Group, body func(Stay)) <-chan struct{} {
 
 func TestAwaitEndsWithItsValueOrAtItsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		<-once(New(), func(stay Stay) {
+		<-once(New(), func(handle Handle) {
 			began, values := time.Now(), make(chan int, 1)
-			time.AfterFunc(time.Second, stay.Resume) // A wake without a value.
-			time.AfterFunc(2*time.Second, func() { values <- 7; stay.Resume() })
-			if value, ok := Await(stay, values, began.Add(time.Minute)); value != 7 || !ok || stay.Now().Sub(began) != 2*time.Second {
+			time.AfterFunc(time.Second, handle.Resume) // A wake without a value.
+			time.AfterFunc(2*time.Second, func() { values <- 7; handle.Resume() })
+			if value, ok := Await(handle, values, began.Add(time.Minute)); value != 7 || !ok || handle.Now().Sub(began) != 2*time.Second {
 				t.Errorf("got %d, %t after %v", value, ok, time.Since(began))
 			}
-			if _, ok := Await(stay, values, began.Add(time.Hour)); ok || time.Since(began) != time.Hour {
+			if _, ok := Await(handle, values, began.Add(time.Hour)); ok || time.Since(began) != time.Hour {
 				t.Errorf("got %t after %v", ok, time.Since(began))
 			}
-			if !stay.OnLoop() {
+			if !handle.OnLoop() {
 				t.Error("it has left the loops")
 			}
 		})
@@ -45,9 +45,9 @@ func TestAwaitEndsWithItsValueOrAtItsTime(t *testing.T) {
 }
 
 func TestACoroutineThatWaitsHoldsUpNoOther(t *testing.T) {
-	for name, wait := range map[string]func(Stay){
-		"suspended": func(stay Stay) { stay.Sleep(time.Second) },
-		"away":      func(stay Stay) { stay.Leave(); time.Sleep(time.Second) },
+	for name, wait := range map[string]func(Handle){
+		"suspended": func(handle Handle) { handle.Sleep(time.Second) },
+		"away":      func(handle Handle) { handle.Leave(); time.Sleep(time.Second) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g, began := New(), time.Now()
@@ -68,18 +68,18 @@ func TestACoroutineThatWaitsHoldsUpNoOther(t *testing.T) {
 func TestAWakeIsNotLostWhileTheBodyIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var c Coroutine
-		var stays []Stay
+		var handles []Handle
 		again := make(chan struct{})
-		c.Init(New(), Intake, func(stay Stay) {
-			stays = append(stays, stay)
-			if len(stays) == 1 {
-				stay.Leave()
+		c.Init(New(), Intake, func(handle Handle) {
+			handles = append(handles, handle)
+			if len(handles) == 1 {
+				handle.Leave()
 				c.Wake()
 				time.Sleep(time.Second)
 				return
 			}
-			if !stay.OnLoop() || stays[0].OnLoop() {
-				t.Errorf("the new stay is on a loop: %t; the old one: %t", stay.OnLoop(), stays[0].OnLoop())
+			if !handle.OnLoop() || handles[0].OnLoop() {
+				t.Errorf("the new handle is on a loop: %t; the old one: %t", handle.OnLoop(), handles[0].OnLoop())
 			}
 			close(again)
 		})
@@ -90,17 +90,17 @@ func TestAWakeIsNotLostWhileTheBodyIsAway(t *testing.T) {
 
 func TestOnlyTheBodyCanUseItsStay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		<-once(New(), func(stay Stay) {
+		<-once(New(), func(handle Handle) {
 			var others sync.WaitGroup
 			others.Go(func() {
-				if stay.OnLoop() || stay.Suspend() {
+				if handle.OnLoop() || handle.Suspend() {
 					t.Error("another goroutine takes itself for the body")
 				}
-				stay.Leave()
+				handle.Leave()
 			})
 			others.Wait()
-			if !stay.OnLoop() {
-				t.Error("another goroutine has ended the stay")
+			if !handle.OnLoop() {
+				t.Error("another goroutine has made the handle expire")
 			}
 		})
 	})
@@ -111,9 +111,9 @@ func TestSpareStacksAreCollected(t *testing.T) {
 	var begun atomic.Int32
 	var all []<-chan struct{}
 	for range crowd {
-		all = append(all, once(Shared(), func(stay Stay) {
+		all = append(all, once(Shared(), func(handle Handle) {
 			for begun.Add(1); begun.Load() < crowd; {
-				stay.Sleep(time.Millisecond)
+				handle.Sleep(time.Millisecond)
 			}
 		}))
 	}

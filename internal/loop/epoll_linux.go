@@ -147,6 +147,14 @@ func (e *Epoll) Watch(fd int, events uint32, watcher Watcher) error {
 	return unix.EpollCtl(e.set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(fd), Pad: e.lastID})
 }
 
+// Rewatch changes the events of a descriptor that is being watched.
+func (e *Epoll) Rewatch(fd int, events uint32) error {
+	e.mu.Lock()
+	id := e.watches[fd].id
+	e.mu.Unlock()
+	return unix.EpollCtl(e.set, unix.EPOLL_CTL_MOD, fd, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(fd), Pad: id})
+}
+
 // Unwatch must come before the descriptor is closed.
 func (e *Epoll) Unwatch(fd int) {
 	_ = unix.EpollCtl(e.set, unix.EPOLL_CTL_DEL, fd, nil) // Closing it does the same, unless a child has it too.
@@ -181,6 +189,7 @@ func (e *Epoll) reviewLimit(now time.Time) {
 	if g := e.group; e.limit.isDue(now) {
 		e.limit.most = min(g.maxLoops, runtime.GOMAXPROCS(0)) // A program may lower that after it has first used its loops.
 		e.most.Store(int32(e.limit.most))
+		e.limit.keepsLoops = g.keepsLoops.Load()
 		e.limit.review(loopUsage{now, time.Duration(g.inTasks.Load()), host.ProcessTime()})
 		g.lacksCores.Store(int32(g.maxLoops - e.limit.loops))
 	}
@@ -263,6 +272,15 @@ func (e *Epoll) rest(now, until time.Time) (sleep bool) {
 }
 
 func (e *Epoll) processorsAreScarce() bool { return e.processors.scarce.Load() }
+
+// yield wakes no thread while a processor is idle, since that one takes whatever is in Go's global queue.
+func (e *Epoll) yield() {
+	if e.processorsAreScarce() {
+		runtime.Gosched()
+	} else {
+		host.YieldInPlace()
+	}
+}
 
 func (e *Epoll) mayKeepProcessor() bool { return !e.processorsAreScarce() && !host.IsPlainRuntime() }
 

@@ -2,8 +2,11 @@
 //
 // A process has one Group. Its connections, its commands and its group commits are Tasks, which run to
 // completion and never wait. A pass polls for events, and then runs the tasks that are ready, stage by stage. So all that
-// a pass has logged goes in one batch, and all that it has for a peer goes in one write. Passes lengthen under load,
+// its requests have logged goes in one batch, and all that they have for a peer goes in one write. Passes lengthen under load,
 // and batching needs no timer.
+//
+// A pass has an opening, which leaves out the stages of requests. So what a peer or a disk has prompted, such as a stamp or
+// the answer to an append, is sent without waiting for those. See journal/openings.md.
 //
 // Under load a request's memory has left the caches by its next turn, so a loop fetches it one task ahead (working_set.go).
 //
@@ -12,7 +15,7 @@
 //
 // Invariants:
 //  1. A task runs after each Wake, and never on two loops at once.
-//  2. A task runs at most once in a pass, and a pass ends however much is woken. So no stage starves another.
+//  2. A task runs at most once in an opening and once in the rest of its pass, which ends however much is woken. So no stage starves another.
 //  3. A task that does wait holds up the others for no longer than watchdogInterval.
 //  4. One loop at a time polls.
 package loop
@@ -36,8 +39,8 @@ const (
 	// is replaced. The watchdog looks for that when no loop has taken a task for up to watchdogInterval.
 	slowTask, stuckTask, watchdogInterval = 200 * time.Microsecond, time.Millisecond, 4 * time.Millisecond
 
-	// A loop yields after each pass while processors are scarce, and otherwise this often. That wakes
-	// another thread, but so would Go, by preempting the loop after 10 ms.
+	// A loop yields after each pass while processors are scarce, and otherwise this often. Go would
+	// preempt it after 10 ms, perhaps with a lock held.
 	yieldInterval = 5 * time.Millisecond
 
 	// One of several loops offers its core to other threads this often. See offerCore.
@@ -46,7 +49,7 @@ const (
 
 // joinBacklog is how much work each of so many loops must have waiting for another to join. A write waits that out at each of its
 // hops, so the first few join readily. But more loops make smaller batches, and on a busy machine
-// they share cores with the others, and slow those down. See journal/what-a-core-is-worth.md.
+// they share cores with the others, and slow those down. See journal/what-a-core-is-worth.md and journal/eager-joins.md.
 func joinBacklog(loops int) time.Duration {
 	const few, least, step, most = 3, 120 * time.Microsecond, 160 * time.Microsecond, 760 * time.Microsecond
 	return min(least+time.Duration(max(0, loops-few))*step, most)
@@ -57,6 +60,7 @@ type Group struct {
 	driver     driver
 	epoch      time.Time
 	lacksCores atomic.Int32 // For so many of maxLoops.
+	keepsLoops atomic.Bool
 	_          cpu.CacheLinePad
 	timers     timers
 	_          cpu.CacheLinePad
@@ -119,6 +123,9 @@ type driver interface {
 	// offerCore lets any thread run that the kernel has queued behind the caller's.
 	offerCore()
 
+	// yield lets goroutines run that wait for the caller's processor.
+	yield()
+
 	// processorsAreScarce reports whether goroutines may be waiting for the loops' processors.
 	processorsAreScarce() bool
 
@@ -147,6 +154,10 @@ func (g *Group) Delay() time.Duration {
 	defer g.mu.Unlock()
 	return g.ready.backlog() / time.Duration(max(1, g.livelyLocked()))
 }
+
+// KeepLoops has the group give up at most one loop on a crowded machine. It is for a load
+// generator, whose own backlog would be charged to the servers. See journal/preemption.md.
+func (g *Group) KeepLoops() { g.keepsLoops.Store(true) }
 
 func (g *Group) allowedLoops() int { return g.maxLoops - int(g.lacksCores.Load()) }
 
@@ -196,6 +207,7 @@ func (g *Group) noteAwake() {
 
 // run is the life of one loop.
 func (g *Group) run(l *loop) {
+	growStack(0)
 	now := time.Now()
 	g.mu.Lock()
 	l.yieldedAt = now
@@ -368,7 +380,7 @@ func (g *Group) replacesStuckLocked() bool { return g.livelyLocked() <= g.stuck 
 
 func (g *Group) yieldLocked(l *loop) time.Time {
 	g.mu.Unlock()
-	runtime.Gosched()
+	g.driver.yield()
 	now := time.Now()
 	g.mu.Lock()
 	l.yieldedAt = now

@@ -172,24 +172,27 @@ func runPass(q *runQueue, now *time.Time, took time.Duration, run func(*Task)) (
 	return stages
 }
 
-func TestAPassCommitsAndSendsOnceAfterAllItsWork(t *testing.T) {
+func TestAPassSendsOnceBeforeItsWorkAndOnceAfterAllOfIt(t *testing.T) {
 	var q runQueue
 	wake := q.wake
 	commit, send := &Task{stage: Commit}, &Task{stage: Send}
-	for _, task := range []*Task{send, {stage: Intake}, {stage: Intake}, {stage: Receive}} {
+	for _, task := range []*Task{{stage: Intake}, {stage: Intake}, {stage: Receive}} {
 		wake(task)
 	}
 	got := runPass(&q, new(time.Time), time.Microsecond, func(task *Task) {
 		switch task.stage {
-		case Receive, Intake:
+		case Receive:
+			wake(send)
+			fallthrough
+		case Intake:
 			wake(&Task{stage: Work})
 		case Work:
 			wake(commit)
-		case Commit, Send:
+		case Commit:
 			wake(send)
 		}
 	})
-	if want := []Stage{Receive, Work, Intake, Intake, Work, Work, Commit, Send}; !slices.Equal(got, want) {
+	if want := []Stage{Receive, Send, Work, Intake, Intake, Work, Work, Commit, Send}; !slices.Equal(got, want) {
 		t.Errorf("got stages %v, want %v", got, want)
 	}
 }
@@ -309,6 +312,15 @@ func TestLoopsKeepToFewerProcessorsAtOnce(t *testing.T) {
 	limit := loopLimit{loops: 32, most: 8}
 	if limit.review(loopUsage{at: time.Time{}.Add(limitInterval), inTasks: 105, processor: 100}); limit.loops != 8 {
 		t.Errorf("%d loops have %d processors", limit.loops, limit.most)
+	}
+}
+
+func TestAGroupThatKeepsItsLoopsGivesUpOnlyOne(t *testing.T) {
+	for most, want := range map[int]int{1: 1, 2: 2, 8: 7} {
+		limit := loopLimit{loops: most, most: most, keepsLoops: true}
+		if limit.review(loopUsage{at: time.Time{}.Add(limitInterval), inTasks: 2 * limitInterval, processor: limitInterval}); limit.loops != want {
+			t.Errorf("%d of %d loops are left, not %d", limit.loops, most, want)
+		}
 	}
 }
 

@@ -1,6 +1,9 @@
 package loop
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // New returns a group that watches no descriptors. Goroutines wake its tasks, and it uses only Go's timers, so it
 // works on any system and in virtual time. It has no goroutine while it is idle, and so need not be closed.
@@ -16,7 +19,9 @@ type portable struct {
 	alarm, watchdog *time.Timer
 }
 
-func (*portable) poll(time.Time) bool       { return false }
+func (*portable) poll(time.Time) bool { return false }
+func (*portable) yield()              { runtime.Gosched() }
+
 func (*portable) processorsAreScarce() bool { return false }
 func (*portable) mayStandBy(int) bool       { return false }
 func (*portable) standBy(*loop)             {}

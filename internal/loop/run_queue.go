@@ -28,10 +28,11 @@ type runQueue struct {
 	stages   [stageCount]taskList
 	nextPass [stageCount][]*Task // Woken after they had run in this one.
 
+	opening  bool // The pass has yet to come to the stages of requests.
 	began    time.Time
 	taken    [stageCount]int
 	taskTime time.Duration // A moving average.
-	pass     atomic.Uint64 // Counts from one. It may be loaded without the lock.
+	pass     atomic.Uint64 // Counts from one, and counts an opening as a pass. It may be loaded without the lock.
 }
 
 // taskList is first in, first out.
@@ -115,10 +116,21 @@ func (q *runQueue) push(t *Task, stage Stage, ranIn uint64) {
 }
 
 func (q *runQueue) beginPass(now time.Time) {
+	q.began, q.taken, q.opening = now, [stageCount]int{}, true
+	q.renew(Receive, Commit)
+}
+
+// endOpening comes before the commits and writes that the last pass left. So a long transfer still has one turn in a pass.
+func (q *runQueue) endOpening() {
+	q.opening = false
+	q.renew(Commit, stageCount)
+}
+
+// renew lets every task run once more, and queues those of some stages that were put off.
+func (q *runQueue) renew(from, to Stage) {
 	q.pass.Add(1)
-	q.began, q.taken = now, [stageCount]int{}
-	for stage, tasks := range q.nextPass {
-		if len(tasks) > 0 {
+	for stage := from; stage < to; stage++ {
+		if tasks := q.nextPass[stage]; len(tasks) > 0 {
 			q.stages[stage].push(tasks...)
 			clear(tasks)
 			q.nextPass[stage] = tasks[:0]
@@ -130,7 +142,7 @@ func (q *runQueue) beginPass(now time.Time) {
 func (q *runQueue) take(b *batch, loops int, now time.Time) bool {
 	for stage := range stageCount {
 		list := &q.stages[stage]
-		if list.len() == 0 || q.hasHadItsTurn(stage, now) {
+		if list.len() == 0 || q.mustWait(stage, now) {
 			continue
 		}
 		*b = batch{count: 1, stage: stage, pass: q.pass.Load()}
@@ -142,11 +154,16 @@ func (q *runQueue) take(b *batch, loops int, now time.Time) bool {
 		q.waiting -= b.count
 		return true
 	}
+	if q.opening {
+		q.endOpening()
+		return q.take(b, loops, now)
+	}
 	return false
 }
 
-func (q *runQueue) hasHadItsTurn(stage Stage, now time.Time) bool {
-	return stage.isOfRequests() && q.taken[stage] >= minTasks && now.Sub(q.began) >= maxPass
+// mustWait reports whether the stage's turn has yet to come, or is over.
+func (q *runQueue) mustWait(stage Stage, now time.Time) bool {
+	return stage.isOfRequests() && (q.opening || q.taken[stage] >= minTasks && now.Sub(q.began) >= maxPass)
 }
 
 // putBack returns the tasks that have not been claimed to the head of the queue.

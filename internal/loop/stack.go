@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"sync"
 
+	"strake/internal/host"
 	"strake/internal/prefetch"
 )
 
@@ -25,12 +26,16 @@ type stack struct {
 	*stackInside
 	next func() (pause, bool)
 	stop func()
+
+	// What a switch to it reads, each part leading to the next. It is known once the stack has been used.
+	switching [6]prefetch.Region
 }
 
 // stackInside is all that a stack's goroutine refers to. So a stack that the pool has dropped is collected, which ends the goroutine.
 type stackInside struct {
 	user      *Coroutine
 	yield     func(pause) bool
+	goroutine prefetch.Region
 	outermost prefetch.Region // A variable above all the frames of a body.
 }
 
@@ -53,17 +58,29 @@ func borrowStack(user *Coroutine) (s *stack) {
 			runtime.AddCleanup(s, func(stop func()) { stop() }, s.stop)
 		}
 	}
+	prefetch.All(s.switching[:])
 	s.user = user
 	return s
 }
 
 func (s *stack) release() {
 	keep := s.user.group.keepsStacks()
+	if keep && s.switching[0] == (prefetch.Region{}) {
+		s.noteSwitching()
+	}
 	s.user = nil
 	if keep {
 		spareStacks.Put(s)
 	} else {
 		s.stop()
+	}
+}
+
+func (s *stack) noteSwitching() {
+	s.switching[0], s.switching[1] = prefetch.Of(s.stackInside), s.goroutine
+	if !host.IsPlainRuntime() { // Each of iter.Pull's functions has captured its state and the runtime's coroutine.
+		next := prefetch.OfClosure(&s.next)
+		copy(s.switching[2:], append(next[:], prefetch.OfClosure(&s.yield)[0]))
 	}
 }
 
@@ -74,15 +91,15 @@ func (s *stackInside) serve(yield func(pause) bool) {
 		}
 	}()
 	debug.SetPanicOnFault(true) // See onBorrowedStack.
-	s.yield = yield
+	s.yield, s.goroutine = yield, prefetch.Goroutine()
 	for more := true; more; more = yield(returned) {
 		s.outermost = prefetch.Of(&more)
-		s.user.working.add(prefetch.Goroutine())
-		s.user.body(Stay{s.user, s.user.stays.Load()})
+		growStack(0)
+		s.user.body(Handle{s.user, s.user.expiries.Load()})
 	}
 }
 
-// onBorrowedStack tells a body from the goroutines that it has started, which may share its context and so its Stay.
+// onBorrowedStack tells a body from the goroutines that it has started, which may share its context and so its Handle.
 // Go gives a goroutine no identity. But it has this one flag, which is not inherited and which nothing else here sets.
 func onBorrowedStack() bool {
 	marked := debug.SetPanicOnFault(true)
@@ -90,4 +107,16 @@ func onBorrowedStack() bool {
 		debug.SetPanicOnFault(false)
 	}
 	return marked
+}
+
+// growStack has the caller's stack take the size that a request needs, while it has few frames to move. A stack is small when it is new, and
+// again after a collection has found it idle. The call touches none of that memory if it is given zero.
+//
+//go:noinline
+func growStack(index int) byte {
+	if index == 0 {
+		return 0
+	}
+	var frame [12 << 10]byte
+	return frame[index]
 }

@@ -7,7 +7,7 @@ import "strake/internal/prefetch"
 type workingSet struct {
 	count, kept int // The first regions are kept when the body returns.
 	frames      prefetch.Region
-	regions     [14]prefetch.Region
+	regions     [18]prefetch.Region
 }
 
 // add drops a region for which there is no room.
@@ -18,7 +18,7 @@ func (w *workingSet) add(r prefetch.Region) {
 	}
 }
 
-func (w *workingSet) endStay() { w.count, w.frames = w.kept, prefetch.Region{} }
+func (w *workingSet) expire() { w.count, w.frames = w.kept, prefetch.Region{} }
 
 // fetchWorkingSet does nothing unless t is a coroutine. That may be running elsewhere and changing the set, which only spoils a hint.
 //
@@ -41,8 +41,8 @@ func (c *Coroutine) AlwaysUses(regions ...prefetch.Region) {
 }
 
 // Uses names memory that the body uses after each suspension, until it returns. Only the body's own goroutine may call it.
-func (s Stay) Uses(r prefetch.Region) {
-	if s.lasts() {
-		s.coroutine.working.add(r)
+func (h Handle) Uses(r prefetch.Region) {
+	if h.lasts() {
+		h.coroutine.working.add(r)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strake/internal/admin/metrics"
 	"strake/internal/experiment"
 	"strake/internal/format"
+	"strake/internal/membership/nodes"
 	"strake/internal/rpc"
 )
 
@@ -70,7 +71,8 @@ func (p *process) addAdmin() error {
 		if p.config.Has(admin.Frontend) {
 			blobHost = p.config.Network.ForClients().Addr(p.config.Network.BlobPort)
 		}
-		introduce := func(ctx context.Context) { dashboard.Introduce(ctx, p.leader, p.self, p.config.Roles, blobHost) }
+		self := nodes.Introduction{Node: p.self, Roles: p.config.Roles, BlobHost: blobHost}
+		introduce := func(ctx context.Context) { self.Repeat(ctx, p.leader) }
 		p.parts = append(p.parts, part{name: "introductions", run: infallible(introduce)})
 	}
 	return nil

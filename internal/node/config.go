@@ -42,8 +42,9 @@ type Config struct {
 	// Any of `frontend`, `partition`, `extent` and `coordinator`. It is required.
 	Roles []admin.Role `toml:"roles" comment:"Any of frontend, partition, extent and coordinator."`
 
-	// All that the node stores, unless it has other disks. `--data-dir` overrides it. It is required.
-	DataDir string `toml:"data_dir" comment:"Paths are relative to this file."`
+	// All that the node stores, unless it has other disks. It is relative to `state_dir`, if that is set. `--data-dir` overrides it. It is
+	// required.
+	DataDir string `toml:"data_dir" comment:"Paths are relative to this file. With --state-dir, those that the node writes are relative to that."`
 	// Where the node keeps the little that must outlast its disks, and its renewed certificates. `--state-dir` overrides it. The default is
 	// this file's folder or, if that is read-only, `state` in `data_dir`.
 	StateDir string `toml:"state_dir,omitempty"`
@@ -71,14 +72,15 @@ type Config struct {
 	// Directories on [hard disks](../operations/hard-disks.md), one on each, relative to `data_dir`. They take only old blobs. The default is none.
 	HardDisks []string `toml:"hard_disks,omitempty" comment:"Directories on hard disks, one on each, which take only old blobs."`
 
-	// Do without the internals of Go's runtime. The default is `false`.
+	// Do without the internals of Go's runtime, which [is slower](../../journal/http-server.md#timed-alone). Set it if you suspect them of a fault, or build with a newer Go than `go.mod` names. The default is `false`.
 	PlainRuntime bool `toml:"plain_runtime" comment:"True gives up the speed that comes from relying on the internals of Go's runtime."`
 
 	// For tests only: the node's network, disks and clock misbehave as that file says.
 	FaultFile string `toml:"fault_file,omitempty" comment:"For tests only: the node's network, disk and clock misbehave as this file says."`
 
 	// Where a coordinator gets [the master key](../operations/encryption.md), as `'file:PATH'` or `'command:PROGRAM ARGUMENT...'`. A new cluster
-	// is encrypted only if this is set. The default is the file `master.key`, if the cluster needs a key.
+	// is encrypted only if this is set. A file inside `data_dir` or one of the disks is refused. The default is the file `master.key`, if
+	// the cluster needs a key.
 	MasterKey secret.Source `toml:"master_key,omitempty" comment:"Either file:PATH or command:PROGRAM. Keep the key off the disk of data_dir."`
 
 	// The credential for the admin port. The default is none, which needs a loopback `network.listen`.
@@ -117,10 +119,6 @@ type Network struct {
 	ClientHost string `toml:"client_host,omitempty" comment:"In place of host, for the Blob, Queue and Table ports."`
 	// Likewise. The default is `network.listen`.
 	ClientListen string `toml:"client_listen,omitempty" comment:"Likewise in place of listen."`
-
-	// The bytes a second that the machine's link carries each way, such as `'1.25GB'`. With it a node whose link is full is
-	// [told from a faulty one](../design/failure-detection.md#full-links). The default is the speed of the network card that has `network.host`, if that states one.
-	LinkRate Bytes `toml:"link_rate,omitempty" comment:"The bytes a second that the machine's link carries, if its network card does not say."`
 
 	// For other nodes, and for `strake` commands. It is required.
 	RPCPort int `toml:"rpc_port"`

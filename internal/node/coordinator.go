@@ -9,12 +9,16 @@ import (
 	"strake/internal/admin"
 	"strake/internal/admin/dashboard"
 	"strake/internal/admin/usage"
+	"strake/internal/backup"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/etcd"
 	"strake/internal/health"
+	"strake/internal/membership/nodes"
 	"strake/internal/migrate"
 	"strake/internal/object/account"
 	"strake/internal/object/events"
+	"strake/internal/object/lifecycle"
+	"strake/internal/object/quota"
 	"strake/internal/object/site"
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
@@ -25,7 +29,7 @@ func (p *process) addCoordinator() error {
 	if !p.config.Has(admin.Coordinator) {
 		return nil
 	}
-	masterKeys, err := p.config.openMasterKeys()
+	masterKeys, err := p.config.openMasterKeys(!p.lacksDataDir(), p.log)
 	if err != nil {
 		return err
 	}
@@ -38,9 +42,10 @@ func (p *process) addCoordinator() error {
 		Replaced:   func(id string) bool { return len(p.membership.Current().Predecessors(id)) > 0 },
 		BeforeLoss: ranges.RaiseLeastVersion,
 	})
-	accounts := account.NewRegisterService(p.endpoint)
+	backups, leadFallbacks := backup.NewRegisterService(p.endpoint), quota.ServeFallbacks(p.endpoint)
 	reopening := account.NewReopenService(p.endpoint)
 	migrations := migrate.NewService(p.endpoint, p.log.With("role", "migration"))
+	registries := nodes.NewService(p.endpoint, p.membership.Current)
 	recorder := dashboard.NewService(p.self.ID, p.adminClient())
 	config := etcd.Config{
 		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Membership: p.membership, Memory: coordinatorMemory{p},
@@ -50,13 +55,14 @@ func (p *process) addCoordinator() error {
 	}
 	config.TLS = p.internalTLS
 	config.Standby = func() coordinator.Standby {
-		streamStandby, rangeStandby, register := streams.Standby(), ranges.Standby(), accounts.Standby()
-		nodeRecords, notebook := dashboard.NewNodeRecords(), new(dashboard.Notebook)
+		streamStandby, rangeStandby, register := streams.Standby(), ranges.Standby(), backups.Standby()
+		registry, notebook := registries.Standby(), new(dashboard.Notebook)
 		migration := migrations.Standby(streamStandby)
 		var decision account.Decision
-		bookmarks := account.NewBookmarks()
+		var lossless site.Lossless
+		bookmarks := lifecycle.NewBookmarks()
 		var pulse func()
-		followers := []coordinator.Follower{migration, rangeStandby, register, &decision, bookmarks, nodeRecords, notebook}
+		followers := []coordinator.Follower{migration, rangeStandby, register, &decision, &lossless, bookmarks, registry, notebook}
 		return coordinator.Standby{Pulse: func() { pulse() }, Check: streamStandby.CheckKeys, Settle: ranges.Settle, Followers: followers, Lead: func(term coordinator.Term) error {
 			detector.Start(term)
 			migration.Lead(term)
@@ -74,14 +80,16 @@ func (p *process) addCoordinator() error {
 				rangeManager.Pulse()
 			}
 			register.Lead(term)
-			recording := recorder.Start(term, nodeRecords, notebook, rangeManager.Status)
-			go p.remindOfMembership(term.Context())
+			leadFallbacks(term)
+			registry.Lead(term)
+			recording := recorder.Start(term, registry, notebook, rangeManager.Status)
+			go p.remindOfMembership(term.Context(), registry)
 			reopener := reopening.Lead(term, decision, func() uint64 {
 				streamManager.EndLoss()
 				return ranges.LeastVersion()
 			})
 			bookmarks.Lead(term.Submit)
-			go p.watchAccounts(term, migration, reopener, bookmarks, recording)
+			go p.watchAccounts(term, migration, reopener, lossless, bookmarks, recording)
 			return nil
 		}}
 	}
@@ -103,25 +111,26 @@ func (p *process) addCoordinator() error {
 
 // watchAccounts enforces their quotas, their expiry rules and the replacement of their keys until
 // the term ends, once their rows have the present format.
-func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Standby, reopener *account.Reopener, bookmarks *account.Bookmarks, recorder *dashboard.Recorder) {
+func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Standby, reopener *account.Reopener, lossless site.Lossless, bookmarks *lifecycle.Bookmarks, recorder *dashboard.Recorder) {
 	term := leading.Context()
 	executor := p.adminClient().Executor(term)
 	if migration.Finish(leading, executor) != nil {
 		return
 	}
-	scales := account.Scales{Endpoint: p.endpoint, Leader: p.leader}
+	estimator := quota.Estimator{Endpoint: p.endpoint, Leader: p.leader}
 	publish := func(limits map[string]account.Limit) {
 		recorder.NoteAccounts(usage.Accounts{Executor: executor, Limits: limits})
 	}
 	configured := func(ctx context.Context) []account.Account { return account.AskConfigured(ctx, p.frontends(ctx)) }
 	go reopener.Run(account.Registry{Executor: executor, Random: rand.Reader}, configured, recorder.NoteClosed, p.log.With("role", "reopener"))
-	go account.Warden{Scales: scales, Executor: executor, Publish: publish, Log: p.log.With("role", "warden")}.Run(term)
+	go quota.Enforcer{Estimator: estimator, Executor: executor, Publish: publish, Log: p.log.With("role", "quotas")}.Run(term)
+	go lossless.Finish(leading, executor)
 	courier := site.NewCourier(p.platform.DialOutside, p.format)
 	go courier.Run(term)
 	go site.Linker{Executor: executor, Courier: courier, Frontends: p.frontends, Log: p.log.With("role", "linker")}.Run(term)
 	go account.Revoker{Executor: executor, Log: p.log.With("role", "revoker")}.Run(term)
 	servers := func(ctx context.Context) int { return len(p.frontends(ctx)) }
-	go account.Lifecycle{Executor: executor, Format: p.format, Servers: servers, Bookmarks: bookmarks, Log: p.log.With("role", "lifecycle")}.Run(term)
+	go lifecycle.Runner{Executor: executor, Format: p.format, Servers: servers, Bookmarks: bookmarks, Log: p.log.With("role", "lifecycle")}.Run(term)
 	go events.Trimmer{Executor: executor, Format: p.format, Forwarded: site.Forwarded, Log: p.log.With("role", "events")}.Run(term)
 	go events.FeedCloser{Executor: executor, Log: p.log.With("role", "events")}.Run(term)
 }

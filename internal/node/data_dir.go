@@ -39,36 +39,39 @@ type dataDirOpening struct {
 }
 
 // openDataDir waits until the volume of the data directory is mounted, unless the node can do without it. One that has only been emptied is a lost disk.
-func (p *process) openDataDir(ctx context.Context) (err error) {
-	if p.known, err = openKnown(p.config, p.log); err != nil {
+func (n *identity) openDataDir(ctx context.Context) (err error) {
+	if n.known, err = openKnown(n.config, n.log); err != nil {
 		return err
 	}
-	if p.config.Has(admin.Extent) { // No other node keeps the stored lineage up to date.
-		p.lineage.advance(p.known.current().Lineage, always)
+	if n.config.Has(admin.Extent) { // No other node keeps the stored lineage up to date.
+		n.lineage.advance(n.known.current().Lineage, always)
 	}
-	dispensable := p.canStartFromLabelCopy()
+	if err := n.learnIncarnationPastFaultyDisks(ctx, n.askLeaderForIncarnation); err != nil {
+		return err
+	}
+	dispensable := n.canStartFromLabelCopy()
 	o := &dataDirOpening{answered: wait.NewSignal(), checked: make(chan struct{}), taken: make(chan struct{})}
 	go func() {
-		o.label, o.err = p.checkDataDir(ctx, o.answered, dispensable)
+		o.label, o.err = n.checkDataDir(ctx, o.answered, dispensable)
 		close(o.checked)
 		o.answered.Notify()
 	}()
 	if o.hangs() {
 		if dispensable {
-			return p.startFromLabelCopy(o, errors.New("it does not answer, or is not mounted"))
+			return n.startFromLabelCopy(o, errors.New("it does not answer, or is not mounted"))
 		}
-		p.log.Warn("waiting for a disk that does not answer", "data_dir", p.config.DataDir, "disks", p.config.Disks)
+		n.log.Warn("waiting for a disk that does not answer", "data_dir", n.config.DataDir, "disks", n.config.Disks)
 		if !wait.For(ctx, o.checked) {
 			return ctx.Err()
 		}
 	}
 	if _, failed := errors.AsType[*fs.PathError](o.err); failed && dispensable {
-		return p.startFromLabelCopy(o, o.err)
+		return n.startFromLabelCopy(o, o.err)
 	} else if o.err != nil {
 		return o.err
 	}
-	p.label.Store(o.label)
-	p.copyLabel(o.label.current().Membership)
+	n.label.Store(o.label)
+	n.copyLabel(o.label.current().Membership)
 	return nil
 }
 
@@ -80,41 +83,41 @@ func (o *dataDirOpening) hangs() bool {
 	return !wait.Closed(o.checked)
 }
 
-func (p *process) checkDataDir(ctx context.Context, answered wait.Signal, dispensable bool) (*labelKeeper, error) {
-	had := p.known.current().Disks // Others may be listed by the time that the directory answers.
-	if err := p.prepareMigration(ctx, answered); err != nil {
+func (n *identity) checkDataDir(ctx context.Context, answered wait.Signal, dispensable bool) (*labelKeeper, error) {
+	had := n.known.current().Disks // Others may be listed by the time that the directory answers.
+	if err := n.prepareMigration(ctx, answered); err != nil {
 		return nil, err
 	}
-	dir, warned := filepath.Clean(p.config.DataDir), time.Time{}
-	for err := p.known.checkDisk(dir, true); err != nil; err = p.known.checkDisk(dir, true) {
-		if !dispensable || !p.config.hasDisksWithoutDataDir() { // Otherwise the node goes on, as if it hung.
+	dir, warned := filepath.Clean(n.config.DataDir), time.Time{}
+	for err := n.known.checkDisk(dir, true); err != nil; err = n.known.checkDisk(dir, true) {
+		if !dispensable || !n.config.hasDisksWithoutDataDir() { // Otherwise the node goes on, as if it hung.
 			answered.Notify()
 		}
 		if time.Since(warned) > warnEvery {
-			p.log.Warn("waiting for the data directory", "dir", dir, "reason", err)
+			n.log.Warn("waiting for the data directory", "dir", dir, "reason", err)
 			warned = time.Now()
 		}
 		if err := wait.Sleep(ctx, mountCheckInterval); err != nil {
 			return nil, err
 		}
 	}
-	listed, emptied := append(p.config.listedDirs(dir), dir), lacksLabel(dir)
-	p.known.forgetDisks(func(other, place string) bool {
+	listed, emptied := append(n.config.listedDirs(dir), dir), lacksLabel(dir)
+	n.known.forgetDisks(func(other, place string) bool {
 		_, old := had[other]
 		return old && (!slices.Contains(listed, other) || emptied && strings.HasPrefix(other, dir+"/") && place == disk.Place(other))
 	})
-	label, err := openLabel(dir, p.config, p.incarnation(), p.log)
+	label, err := openLabel(dir, n.config, n.incarnation(), n.log)
 	if err != nil {
 		return nil, err
 	}
-	p.known.noteDisk(dir)
-	p.dataDirHasExtents.Store(exists(filepath.Join(dir, extentsDir)))
+	n.known.noteDisk(dir)
+	n.dataDirHasExtents.Store(exists(filepath.Join(dir, extentsDir)))
 	incarnation := label.current().Incarnation
-	if p.incarnation() == 0 && p.config.Has(admin.Extent) {
-		incarnation, err = incarnationOfDisks(p.config)
+	if n.incarnation() == 0 && n.config.Has(admin.Extent) {
+		incarnation, err = incarnationOfDisks(n.config)
 	}
-	if p.incarnation() == 0 { // Otherwise openLabel has compared the two.
-		err = cmp.Or(err, p.presumeIncarnation(incarnation))
+	if n.incarnation() == 0 { // Otherwise openLabel has compared the two.
+		err = cmp.Or(err, n.presumeIncarnation(incarnation))
 	}
 	return label, err
 }
@@ -135,27 +138,27 @@ func (c *Config) hasDisksWithoutDataDir() bool {
 }
 
 // copyLabel keeps the copy up to date.
-func (p *process) copyLabel(membership coordinator.Membership) {
-	if !p.config.storesOrServes() {
+func (n *identity) copyLabel(membership coordinator.Membership) {
+	if !n.config.storesOrServes() {
 		return
 	}
-	k := labelKeeper{dir: p.config.labelCopyDir(), log: p.log, label: label{Cluster: p.config.Cluster, Node: p.config.ID, Membership: membership}}
+	k := labelKeeper{dir: n.config.labelCopyDir(), log: n.log, label: label{Cluster: n.config.Cluster, Node: n.config.ID, Membership: membership}}
 	if err := k.create(); err != nil {
-		p.log.Error("cannot keep a copy of the data directory's label", "error", err)
+		n.log.Error("cannot keep a copy of the data directory's label", "error", err)
 	}
 }
 
 // canStartFromLabelCopy is false for a node that knows no incarnation, since the data directory may be the one disk that names it.
-func (p *process) canStartFromLabelCopy() bool {
-	_, err := readLabelFile(p.config.labelCopyDir(), p.config)
-	return err == nil && p.incarnation() != 0 && p.config.canDoWithoutDataDir()
+func (n *identity) canStartFromLabelCopy() bool {
+	_, err := readLabelFile(n.config.labelCopyDir(), n.config)
+	return err == nil && n.incarnation() != 0 && n.config.canDoWithoutDataDir()
 }
 
-func (p *process) startFromLabelCopy(o *dataDirOpening, reason error) error {
-	p.log.Warn("starting without the data directory", "dir", p.config.DataDir, "reason", reason)
-	label, err := openLabel(p.config.labelCopyDir(), p.config, p.incarnation(), p.log)
-	p.label.Store(label)
-	p.lateDataDir = o
+func (n *identity) startFromLabelCopy(o *dataDirOpening, reason error) error {
+	n.log.Warn("starting without the data directory", "dir", n.config.DataDir, "reason", reason)
+	label, err := openLabel(n.config.labelCopyDir(), n.config, n.incarnation(), n.log)
+	n.label.Store(label)
+	n.lateDataDir = o
 	return err
 }
 
@@ -174,8 +177,8 @@ func (p *process) takeLateDataDir() {
 }
 
 // awaitDataDir says why the data directory cannot be used, if it cannot.
-func (p *process) awaitDataDir() error {
-	if o := p.lateDataDir; o != nil {
+func (n *identity) awaitDataDir() error {
+	if o := n.lateDataDir; o != nil {
 		<-o.taken
 		if o.err != nil {
 			return fmt.Errorf("%w; mend it, and restart the node", o.err)
@@ -185,7 +188,7 @@ func (p *process) awaitDataDir() error {
 }
 
 // lacksDataDir never waits for that directory. While it is true, nothing else may touch it.
-func (p *process) lacksDataDir() bool {
-	o := p.lateDataDir
+func (n *identity) lacksDataDir() bool {
+	o := n.lateDataDir
 	return o != nil && (!wait.Closed(o.taken) || o.err != nil)
 }

@@ -25,7 +25,7 @@ func runDisks(t *testing.T, disks ...string) (*diskKeeper, *rpc.Peer) {
 	config := &Config{ID: "a", DataDir: t.TempDir(), Disks: disks, Coordinators: coordinator.Membership{Format: format.Newest}}
 	config.path = filepath.Join(t.TempDir(), "node.toml")
 	k := &diskKeeper{hasMoved: hasMoved, open: map[string]openDisk{}, process: &process{
-		platform: osPlatform{}, config: config, log: slog.New(slog.DiscardHandler), outside: surroundings{disk: func(real disk.FS) disk.FS { return real }},
+		platform: osPlatform{}, identity: identity{config: config, log: slog.New(slog.DiscardHandler)}, outside: surroundings{disk: func(real disk.FS) disk.FS { return real }},
 	}}
 	must.Succeed(t, k.openDataDir(t.Context()))
 	t.Cleanup(k.closeAll)

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"log/slog"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"strake/internal/admin"
 	"strake/internal/membership"
@@ -17,6 +19,25 @@ import (
 // It keeps the number beside node.toml and in the label of every disk. A node that has lost the former presumes the
 // incarnation that its disks name, so that a rebuild can read them, but records it only once a leader has confirmed it.
 
+// identity is who a node is, by its folder and its disks' labels: its cluster, incarnation and lineage. It is settled
+// before any role starts, and knows nothing of those.
+type identity struct {
+	config      *Config
+	log         *slog.Logger
+	credentials *credentials  // Nil without TLS.
+	endpoint    *rpc.Endpoint // Nil until the data directory has been opened.
+
+	known    *knownKeeper
+	presumed atomic.Uint64 // The incarnation that its disks name. It counts only while known has none.
+	lineage  lineageState
+	migrated atomic.Bool // Its cluster has had the format whose rows migrate rewrites.
+
+	label             atomic.Pointer[labelKeeper] // Of the data directory, or its copy.
+	diskLabels        sync.Map                    // The *labelKeeper of each other disk that is open, by its directory.
+	lateDataDir       *dataDirOpening             // Nil unless the node has started without that directory.
+	dataDirHasExtents atomic.Bool                 // It had when it was checked, or has been opened as a disk since.
+}
+
 // incarnationOfDisks is for a node that does not remember its incarnation. Any one disk may be stale, so all must agree. One that
 // names none may be a mount point, and is passed over only if it is said to be new, has format 2, or is the data directory, which a reinstallation empties.
 func incarnationOfDisks(config *Config) (incarnation uint64, err error) {
@@ -24,8 +45,8 @@ func incarnationOfDisks(config *Config) (incarnation uint64, err error) {
 	dataDir := filepath.Clean(config.DataDir)
 	for _, dir := range append(config.ownDiskDirs(), dataDir) {
 		l, err := readLabel(dir, config, 0)
-		switch _, unread := errors.AsType[*fs.PathError](err); {
-		case unread && !isUnlabelled(err):
+		switch {
+		case isUnreadable(err):
 			return 0, fmt.Errorf("this node does not know its founding, and a label that may name it cannot be read: %w; "+
 				"mend that disk, or take it off the list", err)
 		case l.Incarnation == 0:
@@ -46,54 +67,54 @@ func incarnationOfDisks(config *Config) (incarnation uint64, err error) {
 }
 
 // incarnation is 0 until the node has had one.
-func (p *process) incarnation() uint64 {
-	return cmp.Or(p.known.current().Incarnation, p.presumed.Load())
+func (n *identity) incarnation() uint64 {
+	return cmp.Or(n.known.current().Incarnation, n.presumed.Load())
 }
 
 // presumeIncarnation goes by what a disk names, for this run of the node only, and refuses a second incarnation.
-func (p *process) presumeIncarnation(incarnation uint64) error {
+func (n *identity) presumeIncarnation(incarnation uint64) error {
 	if incarnation == 0 {
 		return nil
 	}
-	p.presumed.CompareAndSwap(0, incarnation)
-	if own := p.incarnation(); own != incarnation {
+	n.presumed.CompareAndSwap(0, incarnation)
+	if own := n.incarnation(); own != incarnation {
 		return fmt.Errorf("this node belongs to the founding %d, and not to %d", own, incarnation)
 	}
-	p.identify()
-	if p.known.current().Incarnation != 0 {
-		p.stampLabels(incarnation)
+	n.identify()
+	if n.known.current().Incarnation != 0 {
+		n.stampLabels(incarnation)
 	}
 	return nil
 }
 
 // keepIncarnation records the incarnation of a leader or a rebuild wherever it is missing, and refuses a second.
-func (p *process) keepIncarnation(incarnation uint64) error {
-	if err := p.presumeIncarnation(incarnation); err != nil || incarnation == 0 {
+func (n *identity) keepIncarnation(incarnation uint64) error {
+	if err := n.presumeIncarnation(incarnation); err != nil || incarnation == 0 {
 		return err
 	}
-	p.known.update(func(k *known) { k.Incarnation, k.New = incarnation, false })
-	p.stampLabels(incarnation)
+	n.known.update(func(k *known) { k.Incarnation, k.New = incarnation, false })
+	n.stampLabels(incarnation)
 	return nil
 }
 
-func (p *process) stampLabels(incarnation uint64) {
-	p.label.Load().stamp(incarnation)
-	for _, label := range p.diskLabels.Range {
+func (n *identity) stampLabels(incarnation uint64) {
+	n.label.Load().stamp(incarnation)
+	for _, label := range n.diskLabels.Range {
 		label.(*labelKeeper).stamp(incarnation)
 	}
 }
 
-func (p *process) serveFounded(context.Context, rpc.None) (bool, error) {
-	return p.incarnation() != 0 || p.known.markedFounded, nil
+func (n *identity) serveFounded(context.Context, rpc.None) (bool, error) {
+	return n.incarnation() != 0 || n.known.markedFounded, nil
 }
 
 // identify has a node that stores or serves refuse peers of other incarnations. A coordinator does so only once it
 // has led: until then it must hear them, to say why it waits and to be rebuilt.
-func (p *process) identify() {
-	if p.endpoint != nil && p.config.storesOrServes() {
-		identity := p.endpoint.Identity()
-		identity.Incarnation = p.incarnation()
-		p.endpoint.Identify(identity)
+func (n *identity) identify() {
+	if n.endpoint != nil && n.config.storesOrServes() {
+		shown := n.endpoint.Identity()
+		shown.Incarnation = n.incarnation()
+		n.endpoint.Identify(shown)
 	}
 }
 
@@ -102,23 +123,23 @@ func (c *Config) storesOrServes() bool {
 }
 
 // reopenDataDir checks the data directory of a running node, which may have been emptied, unmounted or mounted since.
-func (p *process) reopenDataDir() error {
-	if p.lacksDataDir() {
+func (n *identity) reopenDataDir() error {
+	if n.lacksDataDir() {
 		return errors.New("the data directory hangs, cannot be read or is not mounted")
 	}
-	dir := filepath.Clean(p.config.DataDir)
-	if err := p.known.checkDisk(dir, true); err != nil {
+	dir := filepath.Clean(n.config.DataDir)
+	if err := n.known.checkDisk(dir, true); err != nil {
 		return err
 	}
-	found, err := readLabel(dir, p.config, p.incarnation())
+	found, err := readLabel(dir, n.config, n.incarnation())
 	if isUnlabelled(err) {
-		err = p.label.Load().create()
+		err = n.label.Load().create()
 	}
 	if err != nil {
 		return err
 	}
-	p.known.noteDisk(dir)
-	return p.presumeIncarnation(found.Incarnation)
+	n.known.noteDisk(dir)
+	return n.presumeIncarnation(found.Incarnation)
 }
 
 // coordinatorMemory is the etcd.Memory of a process.

@@ -42,7 +42,7 @@ func (m machine) ok(errs ...error) {
 
 // start checks the labels as a node does, and returns what is wrong with each listed disk.
 func (m machine) start(ctx context.Context) (k *diskKeeper, disks []error, err error) {
-	k = &diskKeeper{process: &process{config: m.config, log: slog.New(slog.DiscardHandler)}}
+	k = &diskKeeper{process: &process{identity: identity{config: m.config, log: slog.New(slog.DiscardHandler)}}}
 	if err := k.openDataDir(ctx); err != nil {
 		return k, nil, err
 	}

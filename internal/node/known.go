@@ -195,7 +195,7 @@ func (k *knownKeeper) checkDisk(dir string, mayBeNew bool) error {
 	case place != disk.Place(dir):
 		return fmt.Errorf("%w: mount that, and touch a running node's node.toml; or, to use the directory as a new disk, touch %s", errUnmounted, filepath.Join(dir, labelFile))
 	case !mayBeNew:
-		return fmt.Errorf("it has lost its label: put its disk back; or, if this is a new disk, touch %s or the running node's node.toml", filepath.Join(dir, labelFile))
+		return fmt.Errorf("it has lost its label: put its disk back; or, if this is a new disk, touch the running node's node.toml, or touch %s before you start the node", filepath.Join(dir, labelFile))
 	}
 	return nil
 }

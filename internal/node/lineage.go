@@ -73,10 +73,10 @@ func (s *lineageState) advance(next membership.Lineage, allowed func(own members
 func always(membership.Lineage) bool { return true }
 
 // announceLineage has the node talk to those that follow its present lineage, and to no others.
-func (p *process) announceLineage() {
-	p.lineage.mu.Lock()
-	defer p.lineage.mu.Unlock()
-	p.endpoint.SetBranch(rpc.Branch(p.lineage.lineage.Last().ID))
+func (n *identity) announceLineage() {
+	n.lineage.mu.Lock()
+	defer n.lineage.mu.Unlock()
+	n.endpoint.SetBranch(rpc.Branch(n.lineage.lineage.Last().ID))
 }
 
 // trackLineage follows the leader's lineage until ctx ends.

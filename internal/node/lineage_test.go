@@ -44,7 +44,7 @@ type extentProcess struct {
 
 func (m machine) run() extentProcess {
 	network := rpctest.NewNetwork()
-	p := &process{platform: osPlatform{}, config: m.config, log: slog.New(slog.DiscardHandler), endpoint: network.Endpoint(m, "n"), self: rpc.Node{ID: "n"}}
+	p := &process{platform: osPlatform{}, identity: identity{config: m.config, log: slog.New(slog.DiscardHandler), endpoint: network.Endpoint(m, "n")}, self: rpc.Node{ID: "n"}}
 	p.outside.disk, p.leader = func(real disk.FS) disk.FS { return real }, coordinator.NewLeader(p.endpoint, nil)
 	m.ok(p.openDataDir(m.Context()))
 	p.announceLineage()
@@ -181,7 +181,7 @@ func TestDamageToALabelsLineageIsNoticed(t *testing.T) {
 
 // Its caches hold blocks and locations by extent ID, and another branch has other extents with those IDs.
 func TestANodeWithoutExtentsChangesBranchOnlyByStartingAfresh(t *testing.T) {
-	p := &process{config: &Config{Roles: []admin.Role{admin.Partition}}, log: slog.New(slog.DiscardHandler), endpoint: rpctest.NewNetwork().Endpoint(t, "n")}
+	p := &process{identity: identity{config: &Config{Roles: []admin.Role{admin.Partition}}, log: slog.New(slog.DiscardHandler), endpoint: rpctest.NewNetwork().Endpoint(t, "n")}}
 	must.Succeed(t, p.followLineage(abandoned))
 	for _, leader := range []membership.Lineage{kept, chosen} {
 		if err := p.followLineage(leader); err != ErrStartAfresh || !abandoned.Extends(p.lineage.current()) {
@@ -257,7 +257,7 @@ func TestANodeThatHasGivenUpTheExtentRoleForgetsItsBranch(t *testing.T) {
 	p.stop()
 	config := *m.config
 	config.Roles = []admin.Role{admin.Frontend}
-	again := &process{config: &config, log: slog.New(slog.DiscardHandler), endpoint: rpctest.NewNetwork().Endpoint(t, "n")}
+	again := &process{identity: identity{config: &config, log: slog.New(slog.DiscardHandler), endpoint: rpctest.NewNetwork().Endpoint(t, "n")}}
 	m.ok(again.openDataDir(t.Context()), again.followLineage(chosen))
 }
 
@@ -269,7 +269,7 @@ func TestAFrontEndWhoseLeaderIsLostFindsThatOfAnotherBranch(t *testing.T) {
 		roster := coordinator.Membership{Members: []coordinator.Member{{Addr: "c1"}, {Addr: "c2"}}}
 		m := newMachine(t)
 		m.config.Roles = []admin.Role{admin.Frontend}
-		p := &process{platform: osPlatform{}, config: m.config, log: slog.New(slog.DiscardHandler), endpoint: network.Endpoint(t, "n")}
+		p := &process{platform: osPlatform{}, identity: identity{config: m.config, log: slog.New(slog.DiscardHandler), endpoint: network.Endpoint(t, "n")}}
 		p.leader, p.membership = coordinator.NewLeader(p.endpoint, roster.Addrs()), coordinator.NewMembershipKeeper(roster, func(coordinator.Membership) {})
 		p.lineage.left = wait.NewSignal()
 		m.ok(p.openDataDir(t.Context()), p.keepIncarnation(9), p.followLineage(abandoned))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -37,11 +38,12 @@ func (o Overrides) Load(path string) (*Config, error) {
 		return nil, err
 	}
 	c.overrides = o
-	paths := []*string{&c.DataDir, &c.StateDir, &c.FaultFile}
+	paths := []*string{&c.StateDir, &c.FaultFile}
 	if t := c.TLS; t != nil {
 		paths = append(paths, &t.CAFile, &t.CertFile, &t.KeyFile, &t.HTTPSCertFile, &t.HTTPSKeyFile, &t.ShortLivedCertFile, &t.IssuerFile)
 	}
 	resolve(c.folder(), paths...)
+	resolve(cmp.Or(o.StateDir, c.StateDir, c.folder()), &c.DataDir) // A state directory takes the data away from the folder's secrets.
 	c.DataDir = cmp.Or(o.DataDir, c.DataDir)
 	c.StateDir = cmp.Or(o.StateDir, c.StateDir, c.defaultStateDir())
 	resolve(c.StateDir, &c.PIDFile)
@@ -114,6 +116,9 @@ func (o Overrides) read(path string) (*Config, error) {
 	return c, nil
 }
 
+// wrongType matches the decoder's words for a value of the wrong type, which name Go's.
+var wrongType = regexp.MustCompile(`^cannot decode TOML (.+?) into .*`)
+
 // ExplainTOML puts a decoder's error in one line, which says where to look.
 func ExplainTOML(path string, err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
@@ -123,7 +128,8 @@ func ExplainTOML(path string, err error) error {
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := malformed.Position()
-		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(malformed.Error(), "toml: "))
+		reason := strings.TrimPrefix(malformed.Error(), "toml: ")
+		return fmt.Errorf("%s:%d: %s", path, line, wrongType.ReplaceAllString(reason, "this setting takes no $1"))
 	}
 	return fmt.Errorf("%s: %w", path, err)
 }

@@ -13,6 +13,7 @@ import (
 	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/links"
+	"strake/internal/membership/nodes"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -142,19 +143,23 @@ func (p *process) introduce(ctx context.Context) {
 }
 
 // remindOfMembership has the leader tell the membership to silent nodes, whose every known coordinator may have been replaced.
-func (p *process) remindOfMembership(term context.Context) {
+func (p *process) remindOfMembership(term context.Context, registry *nodes.Registry) {
 	for wait.Sleep(term, remindInterval) == nil {
 		membership := p.membership.Current()
 		if membership.Version <= 1 {
 			continue
 		}
 		status, _ := stream.Status.Call(term, p.self.Peer(p.endpoint), rpc.None{}) // It fails only with the term.
-		ctx, cancel := context.WithTimeout(term, gossipTimeout)
-		var telling sync.WaitGroup
+		_, silent := registry.WithoutExtents()
 		for _, n := range status.Nodes {
 			if n.Silence > remindInterval/2 && n.AdminState != stream.Removed {
-				telling.Go(func() { _, _ = coordinator.TellMembership.Call(ctx, n.Node.Peer(p.endpoint), membership) }) // Most are simply down.
+				silent = append(silent, n.Node)
 			}
+		}
+		ctx, cancel := context.WithTimeout(term, gossipTimeout)
+		var telling sync.WaitGroup
+		for _, n := range silent {
+			telling.Go(func() { _, _ = coordinator.TellMembership.Call(ctx, n.Peer(p.endpoint), membership) }) // Most are simply down.
 		}
 		telling.Wait()
 		cancel()

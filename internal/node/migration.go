@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/admin"
+	"strake/internal/coordinator"
 	"strake/internal/migrate"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -21,34 +22,40 @@ func CheckFormat(dir string) error {
 }
 
 // prepareMigration comes before the node changes any disk. It notifies alive while it waits for other nodes.
-func (p *process) prepareMigration(ctx context.Context, alive wait.Signal) error {
-	l, _ := readLabelFile(p.config.DataDir, p.config) // Without a label the configuration tells the format, if it names one.
-	configured := p.config.Coordinators.Format
-	p.migrated.Store(l.Format == migrate.From || configured == migrate.From)
-	copied, _ := readLabelFile(p.config.labelCopyDir(), p.config)
+func (n *identity) prepareMigration(ctx context.Context, alive wait.Signal) error {
+	l, _ := readLabelFile(n.config.DataDir, n.config) // Without a label the configuration tells the format, if it names one.
+	configured := n.config.Coordinators.Format
+	n.migrated.Store(l.Format == migrate.From || configured == migrate.From)
+	copied, _ := readLabelFile(n.config.labelCopyDir(), n.config)
 	if stored := max(l.Format, copied.Format, configured); stored != 0 && !migrate.IsNeeded(stored) {
 		return nil
 	}
-	if err := CheckFormat(p.config.DataDir); err != nil {
+	if err := CheckFormat(n.config.DataDir); err != nil {
 		return err
 	}
-	known, _ := p.config.Coordinators.Merge(l.Membership)
-	var network rpc.TCP
-	if p.credentials != nil {
-		network.TLS = p.credentials.own.Mutual(p.credentials.authority, known.Refuses)
-	}
-	endpoint := rpc.NewEndpoint("", network, slog.New(slog.DiscardHandler))
-	defer awaitPorts(p.config)
+	known, _ := n.config.Coordinators.Merge(l.Membership)
+	endpoint := n.earlyEndpoint(known)
+	defer AwaitPorts(n.config)
 	defer endpoint.Close()
-	endpoint.Identify(rpc.Identity{Cluster: admin.WireID(p.config.Cluster + p.config.Move)})
 	warnAt := time.Now().Add(dataDirHungAfter)
-	return migrate.AwaitStop(ctx, endpoint, p.config.Network.bind(p.config.Network.RPCPort), p.config.ID, known, func(silent []string) {
+	return migrate.AwaitStop(ctx, endpoint, n.config.Network.bind(n.config.Network.RPCPort), n.config.ID, known, func(silent []string) {
 		alive.Notify()
 		if time.Now().After(warnAt) {
-			p.log.Warn(`this node may have an earlier format, and waits until most coordinators run this version; see "Upgrade with every node stopped" in docs/operations/upgrade.md`, "silent", silent)
+			n.log.Warn(`this node may have an earlier format, and waits until most coordinators run this version; see "Upgrade with every node stopped" in docs/operations/upgrade.md`, "silent", silent)
 			warnAt = time.Now().Add(warnEvery)
 		}
 	})
+}
+
+// earlyEndpoint is for questions that a node asks before it has opened a disk. It has no address, and names no incarnation.
+func (n *identity) earlyEndpoint(known coordinator.Membership) *rpc.Endpoint {
+	var network rpc.TCP
+	if n.credentials != nil {
+		network.TLS = n.credentials.own.Mutual(n.credentials.authority, known.Refuses)
+	}
+	endpoint := rpc.NewEndpoint("", network, slog.New(slog.DiscardHandler))
+	endpoint.Identify(rpc.Identity{Cluster: admin.WireID(n.config.Cluster + n.config.Move)})
+	return endpoint
 }
 
 // predatesIncarnations is true of format 2, which recorded the incarnation only in the data directory's label.

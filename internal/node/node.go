@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,26 +43,17 @@ const handoverTimeout = 5 * time.Second
 
 // process is what a node's roles share.
 type process struct {
+	identity
+
 	platform    Platform
-	config      *Config
-	log         *slog.Logger
 	self        rpc.Node
-	known       *knownKeeper
-	presumed    atomic.Uint64 // The incarnation that its disks name. It counts only while known has none.
-	lineage     lineageState
-	disks       *diskKeeper                 // Nil without the extent role.
-	label       atomic.Pointer[labelKeeper] // Of the data directory, or its copy.
-	lateDataDir *dataDirOpening             // Nil unless the node has started without that directory.
-	diskLabels  sync.Map                    // The *labelKeeper of each other disk that is open, by its directory.
-	accessLog   *accesslog.Log              // Nil unless it is configured.
-	spans       rest.SpanExporter           // Likewise.
-	credentials *credentials                // These three are nil without TLS.
-	internalTLS *tls.Config
+	disks       *diskKeeper       // Nil without the extent role.
+	accessLog   *accesslog.Log    // Nil unless it is configured.
+	spans       rest.SpanExporter // Likewise.
+	internalTLS *tls.Config       // These two are nil without TLS.
 	publicTLS   *tls.Config
 	outside     surroundings
 	format      *format.Gate
-	migrated    atomic.Bool // Its cluster has had the format whose rows migrate rewrites.
-	endpoint    *rpc.Endpoint
 	leader      *coordinator.Leader
 	membership  *coordinator.MembershipKeeper
 	admission   *admission.Controller
@@ -76,7 +66,6 @@ type process struct {
 	traffic    func() map[rest.Kind]traffic.Stats
 	cedeMemory func(bytes int64)
 
-	dataDirHasExtents atomic.Bool // It had when it was checked, or has been opened as a disk since.
 	membershipChanged wait.Signal
 	stopping          atomic.Bool
 }
@@ -119,7 +108,7 @@ func run(ctx, hurry context.Context, platform Platform, config *Config, log *slo
 }
 
 func newProcess(ctx context.Context, platform Platform, config *Config, log *slog.Logger) (p *process, err error) {
-	p = &process{platform: platform, config: config, log: log, membershipChanged: wait.NewSignal(), admission: admission.New()}
+	p = &process{identity: identity{config: config, log: log}, platform: platform, membershipChanged: wait.NewSignal(), admission: admission.New()}
 	p.lineage.left = wait.NewSignal()
 	p.sources.Admission = p.admission.Stats
 	p.self = rpc.Node{ID: config.ID, Rack: config.Rack, Addr: config.Network.Addr(config.Network.RPCPort)}

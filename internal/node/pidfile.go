@@ -11,9 +11,9 @@ import (
 // A process holds a lock on its pid file for as long as it lives. The lock, not
 // the number in the file, says whether it does: numbers get reused.
 
-// ClaimPIDFile locks the file at path and writes this process's ID to it. The
+// LockPIDFile locks the file at path and writes this process's ID to it. The
 // lock lasts until the file is closed. A process that is just dying is waited for.
-func ClaimPIDFile(path string) (*os.File, error) {
+func LockPIDFile(path string) (*os.File, error) {
 	const timeout, pause = 2 * time.Second, 20 * time.Millisecond
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
@@ -41,7 +41,7 @@ func writePID(file *os.File) error {
 	return file.Truncate(int64(len(pid)))
 }
 
-// RunningPID returns the other process that has claimed the pid file at path, or 0.
+// RunningPID returns the other process that has locked the pid file at path, or 0.
 func RunningPID(path string) int {
 	file, err := os.Open(path)
 	if err != nil {

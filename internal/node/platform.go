@@ -35,7 +35,7 @@ type Platform interface {
 	SchedulingDelay() func() time.Duration
 	IdleProcessors() func() float64
 	Stolen() func() float64
-	LinkUse(host string, bytesPerSecond int64) func() float64
+	LinkTraffic(host string) func() int64
 	OpenExitPort(ip string) int
 }
 
@@ -63,9 +63,7 @@ func (osPlatform) IdleProcessors() func() float64               { return host.Id
 func (osPlatform) Stolen() func() float64                       { return host.Stolen() }
 func (osPlatform) OpenExitPort(ip string) int                   { return host.OpenExitPort(ip) }
 
-func (osPlatform) LinkUse(name string, bytesPerSecond int64) func() float64 {
-	return host.LinkUse(name, bytesPerSecond)
-}
+func (osPlatform) LinkTraffic(name string) func() int64 { return host.LinkTraffic(name) }
 
 func (osPlatform) DialOutside(ctx context.Context, network, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, network, addr)

@@ -14,7 +14,7 @@ import (
 // RestartNotice is the first line that a node logs once it has started afresh.
 const RestartNotice = "etcd has crashed, and this node has started afresh"
 
-// ownPIDFile claims the file, unless the process has held it since before a crash.
+// ownPIDFile locks the file, unless the process has held it since before a crash.
 func ownPIDFile(config *Config, log *slog.Logger) (*os.File, error) {
 	if kept := host.Restarted(); kept != nil {
 		log.Error(RestartNotice)
@@ -25,7 +25,7 @@ func ownPIDFile(config *Config, log *slog.Logger) (*os.File, error) {
 		_ = writePID(kept) // It has changed only off Linux, and a full disk must not end the node.
 		return kept, nil
 	}
-	return ClaimPIDFile(config.PIDFile)
+	return LockPIDFile(config.PIDFile)
 }
 
 // outliveEtcd has the process start afresh if etcd crashes, but not once it has been told to stop.

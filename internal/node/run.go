@@ -28,7 +28,7 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 		return err
 	}
 	defer pidFile.Close()
-	awaitPorts(config)
+	AwaitPorts(config)
 	tuneRuntime(config)
 	if config.Has(admin.Coordinator) {
 		defer outliveEtcd(ctx, pidFile, log)()
@@ -40,9 +40,9 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 	})
 }
 
-// awaitPorts gives an earlier run a moment to let go of them. One that was killed keeps its sockets
+// AwaitPorts gives an earlier run a moment to let go of them. One that was killed keeps its sockets
 // while the kernel frees the removed files that it had open, which is after it has lost its pid file.
-func awaitPorts(config *Config) {
+func AwaitPorts(config *Config) {
 	const timeout, pause = 3 * time.Second, 20 * time.Millisecond
 	deadline := time.Now().Add(timeout)
 	for _, port := range config.Ports() {

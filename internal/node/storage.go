@@ -5,17 +5,18 @@ import (
 	"context"
 
 	"strake/internal/admin"
-	"strake/internal/admin/dashboard"
 	"strake/internal/admission"
 	"strake/internal/backup"
 	"strake/internal/frontend"
 	"strake/internal/frontend/rest"
 	"strake/internal/health"
 	"strake/internal/host"
+	"strake/internal/membership/nodes"
 	"strake/internal/migrate"
 	"strake/internal/object"
 	"strake/internal/object/account"
 	"strake/internal/object/events"
+	"strake/internal/object/quota"
 	"strake/internal/object/site"
 	"strake/internal/partition"
 	"strake/internal/partition/router"
@@ -34,8 +35,8 @@ func (p *process) addMonitor() error {
 	p.monitor = health.NewMonitor(health.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Overloaded: p.platform.Overloaded(), Backlog: p.platform.SchedulingDelay(),
 		Stolen: p.platform.Stolen(), SpareProcessors: p.platform.IdleProcessors(), ServesClients: p.config.Has(admin.Frontend),
-		LinkUse:   p.platform.LinkUse(p.config.Network.Host, int64(p.config.Network.LinkRate)),
-		RestAfter: health.DefaultRestAfter, ExitPort: exitPort, AwaitExit: host.AwaitExit,
+		LinkTraffic: p.platform.LinkTraffic(p.config.Network.Host),
+		RestAfter:   health.DefaultRestAfter, ExitPort: exitPort, AwaitExit: host.AwaitExit,
 	})
 	p.sources.Clock = p.endpoint.Clock()
 	p.parts = append(p.parts, part{name: "clock watch", run: infallible(func(ctx context.Context) { health.WatchClock(ctx, p.endpoint, p.log) })})
@@ -81,9 +82,9 @@ func (p *process) addPartitionServer(streams *client.Client, executor *router.Ro
 	p.parts = append(p.parts, part{name: "courier", run: infallible(courier.Run)})
 	application.Consumers[partition.ReplicaChannel] = site.NewShipper(executor, streams, courier).Consumer()
 	application.Commands = append(application.Commands, migrate.Commands()...)
-	deputy := backup.NewDeputy(p.endpoint, p.leader, executor, p.log.With("role", admin.Partition))
-	p.parts = append(p.parts, part{name: "deputy of backups", run: infallible(deputy.Run)})
-	application.HeldUp = deputy.HeldUp
+	fallback := backup.NewHaltWatcher(p.endpoint, p.leader, executor, p.log.With("role", admin.Partition))
+	p.parts = append(p.parts, part{name: "fallback of backups", run: infallible(fallback.Run)})
+	application.HeldUp = fallback.HeldUp
 	s := server.New(server.Config{
 		Self: p.self, Endpoint: p.endpoint, Format: p.format, Leader: p.leader, Streams: streams, Application: application,
 		Admission: p.admission, Health: p.monitor, MemoryBytes: p.config.serverMemory(), WallClock: p.outside.wallClock,
@@ -93,17 +94,18 @@ func (p *process) addPartitionServer(streams *client.Client, executor *router.Ro
 	})
 	p.sources.Server, p.cedeMemory = s.Stats, s.CedeMemory
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
-	warden := account.Warden{Scales: account.Scales{Endpoint: p.endpoint, Leader: p.leader}, Executor: executor, Log: p.log.With("role", "warden")}
-	quotas := &account.Deputy{
-		Warden: warden, Has: s.Has, Routes: func() []partition.Route { return router.Routes(executor) },
+	enforcer := quota.Enforcer{Estimator: quota.Estimator{Endpoint: p.endpoint, Leader: p.leader}, Executor: executor, Log: p.log.With("role", "quotas")}
+	quotas := &quota.Fallback{
+		Enforcer: enforcer, Has: s.Has, Routes: func() []partition.Route { return router.Routes(executor) },
 		FreeCapacityBytes: func() int64 { return streams.FreeCapacityBytes() + streams.HardDisks.RoomBytes() },
+		HardBytes:         streams.HardDisks.RoomBytes,
 		MeasureRoom: func(ctx context.Context) (bytes int64, known, complete bool) {
 			reports, complete := client.AskReports(ctx, streams)
 			bytes, known = streammanager.FreeCapacityOf(reports)
 			return bytes + streams.HardDisks.RoomBytes(), known, complete // Nothing moves there without a leader.
 		},
 	}
-	p.parts = append(p.parts, part{name: "warden's deputy", run: infallible(quotas.Run)})
+	p.parts = append(p.parts, part{name: "enforcer's fallback", run: infallible(quotas.Run)})
 }
 
 // handOver has the manager move this node's ranges elsewhere, which spares their
@@ -126,7 +128,9 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 		Executor: routes, Format: p.format, Clock: p.endpoint.Clock(), Streams: streams, Encrypted: streams.Encrypted, Admission: p.admission,
 		TLS: p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
-	config.AskBlobHosts = dashboard.AskBlobHosts(p.leader)
+	config.AskBlobHosts = func(ctx context.Context) ([]string, error) {
+		return nodes.ListBlobHosts.Call(ctx, p.leader, rpc.None{})
+	}
 	proxies, err := rest.ParseTrustedProxies(p.config.TrustedProxies)
 	if err != nil {
 		return err

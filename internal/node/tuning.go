@@ -103,6 +103,7 @@ func tuneRuntime(config *Config) {
 		return // The managers' memory grows with the cluster, and has no budget.
 	}
 	wait.AlignTicks()
+	host.ForgoPreemptionWhileBusy()
 	buffer.KeepAtMost(config.memoryBudget() / recycledDivisor)
 	if config.memoryBudget() >= minHugePageBudget && unset("GOMEMLIMIT") {
 		host.PrepareHeap(heapShare(config.memoryBudget())*preparedPercent/100, min(config.memoryBudget()/burstDivisor, maxBurstBytes))

@@ -7,6 +7,7 @@
 package oidc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -65,15 +66,25 @@ func (i Issuer) CheckBeside(old Issuer) error {
 
 // Check refuses an issuer that could not be named in a grant or in a challenge.
 func (i Issuer) Check() error {
-	const maxNameBytes = 32
-	if i.Name == "" || len(i.Name) > maxNameBytes || strings.Trim(i.Name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
-		return fmt.Errorf("the issuer's name %q is not 1 to %d lower-case letters, digits and hyphens", i.Name, maxNameBytes)
-	}
-	if !isPlain(i.Audience) {
-		return fmt.Errorf("the audience %q is empty, or has a space, a quote or a character outside ASCII", i.Audience)
-	}
 	_, err := parseURL(i.URL)
-	return err
+	return cmp.Or(CheckName(i.Name), CheckAudience(i.Audience), err)
+}
+
+// CheckName is the part of Issuer.Check for its name.
+func CheckName(name string) error {
+	const maxNameBytes = 32
+	if name == "" || len(name) > maxNameBytes || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+		return fmt.Errorf("the issuer's name %q is not 1 to %d lower-case letters, digits and hyphens", name, maxNameBytes)
+	}
+	return nil
+}
+
+// CheckAudience is the part of Issuer.Check for its audience.
+func CheckAudience(audience string) error {
+	if !isPlain(audience) {
+		return fmt.Errorf("the audience %q is empty, or has a space, a quote or a character outside ASCII", audience)
+	}
+	return nil
 }
 
 func isPlain(text string) bool {
@@ -183,18 +194,4 @@ func PublicKeys(document []byte) (string, error) {
 	slices.SortStableFunc(set.Keys, func(a, b jose.JSONWebKey) int { return strings.Compare(a.KeyID, b.KeyID) })
 	encoded, err := json.Marshal(set)
 	return string(encoded), err
-}
-
-// FilterKeys returns those of the keys from PublicKeys whose encoding keep accepts, or "" if there are none.
-func FilterKeys(keys string, keep func(key []byte) bool) string {
-	var set struct {
-		Keys []json.RawMessage `json:"keys"`
-	}
-	_ = json.Unmarshal([]byte(keys), &set) // It fails only if there are none.
-	set.Keys = slices.DeleteFunc(set.Keys, func(key json.RawMessage) bool { return !keep(key) })
-	if len(set.Keys) == 0 {
-		return ""
-	}
-	encoded, _ := json.Marshal(set) // It has just been decoded.
-	return string(encoded)
 }

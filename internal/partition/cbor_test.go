@@ -9,7 +9,7 @@ import (
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
 		"RekeyRequest":   RekeyRequest{},
-		"Standing":       Standing{},
+		"Standing":       SiteRole{},
 		"Backlog":        Backlog{},
 		"Assignment":     Assignment{},
 		"ClockReading":   ClockReading{},

@@ -15,4 +15,5 @@ type QuotaRequest struct {
 type Weighing struct {
 	Weights        Weights `cbor:"Weights"`
 	UncountedBytes int64   `cbor:"UncountedBytes"` // If the count of the blobs is old, the most that any weight may lack.
+	Rows           Weights `cbor:"Rows,omitempty"` // The part of each weight that is not in blob extents.
 }

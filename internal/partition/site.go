@@ -7,7 +7,7 @@ import (
 	"strake/internal/wire"
 )
 
-// This file has the partition layer's part in replicating a tenant to a second site. A range knows the tenant's Standing.
+// This file has the partition layer's part in replicating a tenant to a second site. A range knows the tenant's SiteRole.
 // At the primary it adds all that a command writes to the outbox, and at the secondary it refuses to write.
 
 const (
@@ -47,33 +47,33 @@ var ErrNotPrimary = &Refusal{Code: "ServerBusy", Detail: "This site is not the a
 var ErrDiverged = &Refusal{Code: "Diverged", Detail: "Since the link was made, this site has had a rebuild of its coordinators, a forced recovery " +
 	"or a forced seal, so the sites are no longer known to agree. Unlink the account at the primary, and link it again with --discard."}
 
-// DivergenceScope, followed by a tenant's name, has the least Tx.LeastVersion at which its secondary reports ErrDiverged.
-const DivergenceScope = "$diverged/"
+// Divergences has, for each tenant, the least Tx.LeastVersion at which its secondary reports ErrDiverged.
+var Divergences = NewNumberRegister[uint64]("$diverged/")
 
-// Standing is a tenant's role at one site. Ranges keep it as a minimum version, so it only moves forward, and splits and merges inherit it.
-type Standing struct {
+// SiteRoles has that of each tenant.
+var SiteRoles = NewRegister("$site/", SiteRole.Version, SiteRoleOf)
+
+// SiteRole is a tenant's role at one site.
+type SiteRole struct {
 	Term uint32 `cbor:"Term"` // It rises when the link is made, reversed or ended. In each, only one site is ever the primary.
 	Step uint32 `cbor:"Step"` // It rises with each change of role within a term.
 	Role Role   `cbor:"Role"`
 }
 
-// StandingScope, followed by a tenant's name, is the scope of its Standing.
-const StandingScope = "$site/"
-
 const roleBits, termShift = 3, 32
 
-// Guard is the minimum version that puts the standing in force.
-func (s Standing) Guard(tenant string) Guard {
-	return Guard{StandingScope + tenant, uint64(s.Term)<<termShift | uint64(s.Step)<<roleBits | uint64(s.Role)}
+// Version encodes the role, so that a later one is greater.
+func (s SiteRole) Version() uint64 {
+	return uint64(s.Term)<<termShift | uint64(s.Step)<<roleBits | uint64(s.Role)
 }
 
-// StandingOf reverses Standing.Guard.
-func StandingOf(version uint64) Standing {
-	return Standing{uint32(version >> termShift), uint32(version) >> roleBits, Role(version & (1<<roleBits - 1))}
+// SiteRoleOf reverses SiteRole.Version.
+func SiteRoleOf(version uint64) SiteRole {
+	return SiteRole{uint32(version >> termShift), uint32(version) >> roleBits, Role(version & (1<<roleBits - 1))}
 }
 
-// Then is the standing with another role in the same term.
-func (s Standing) Then(role Role) Standing { return Standing{s.Term, s.Step + 1, role} }
+// Then is the next step in the same term.
+func (s SiteRole) Then(role Role) SiteRole { return SiteRole{s.Term, s.Step + 1, role} }
 
 // Replica is what one command wrote to one partition key.
 type Replica struct {

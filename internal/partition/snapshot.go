@@ -31,15 +31,39 @@ const (
 	// MovesPaused is the code of the refusal.
 	MovesPaused = "MovesPaused"
 
-	// MoveScope, and a tenant, is the scope of a minimum version that guards nothing. It keeps that tenant's entry in Moves.
-	MoveScope = "$moved/"
-
-	// HaltScope, and a tenant, is the scope of a minimum version that is odd while a Halt is in force in the range.
-	HaltScope = "$halted/"
-
 	// Deliveries takes the place of a tenant in Moves and in a Pause. It stands for all tenants' outbox entries, but for replicas.
 	Deliveries = "$deliveries"
 )
+
+var (
+	// LastMoves has each tenant's entry in Moves.
+	LastMoves = NewNumberRegister[uint64]("$moved/")
+
+	// Halts has each tenant's latest.
+	Halts = NewRegister("$halted/", HaltState.Version, HaltStateOf)
+)
+
+// HaltState says whether a Halt is in force in a range.
+type HaltState struct {
+	Number  uint64 // It is odd, or zero if there has been none.
+	InForce bool
+}
+
+// Version encodes the state, so that a later one is greater.
+func (h HaltState) Version() uint64 {
+	if h.InForce || h.Number == 0 {
+		return h.Number
+	}
+	return h.Number + 1
+}
+
+// HaltStateOf reverses HaltState.Version.
+func HaltStateOf(version uint64) HaltState {
+	if version%2 == 1 || version == 0 {
+		return HaltState{version, version != 0}
+	}
+	return HaltState{Number: version - 1}
+}
 
 // Secrets are the rows that no backup holds. A range keeps them in tables of their own, which its snapshots' readers pass over.
 var Secrets = keys.Prefixed([]byte("$accounts"))
@@ -54,7 +78,7 @@ type Pause struct {
 // Halt is like a Pause, but is stored, and does not lapse. A range that has one also puts off all its deliveries, but for replicas.
 type Halt struct {
 	Tenant string
-	Number uint64 // Its version in HaltScope.
+	Number uint64 // As in HaltState.
 	At     string // Where the range starts.
 }
 
@@ -63,7 +87,7 @@ type Moves map[string]uint64
 
 // NoteMove records that a command deletes rows which have been copied to other keys of their tenant. Call it after Lock.
 func NoteMove(tx Tx, boundary []byte) {
-	tx.RaiseMinVersion(Guard{Scope: MoveScope + string(keys.Tenant(boundary)), Version: uint64(tx.Now().UnixNano())})
+	LastMoves.Raise(tx, string(keys.Tenant(boundary)), uint64(tx.Now().UnixNano()))
 }
 
 // Snapshot is a checkpoint that needs no log.

@@ -67,15 +67,15 @@ type Tx interface {
 	// Scan returns a cursor over the part of within that lies in the range.
 	Scan(within keys.Interval) Cursor
 
-	// NoteBarren says that the command has found nothing of interest in an interval of its range, which has an end. The owner may remember that
+	// NoteEmpty says that the command has found nothing of interest in an interval of its range, which has an end. The owner may remember that
 	// until a write could change it. It may first call holds for parts of the interval, during which the Tx shows a later state.
 	//
 	// The identities of several intervals can be added up. If the commands of two searches, one after the other,
-	// each cover the same keys and get the same sum, all those keys were barren for the whole time between the two.
-	NoteBarren(of Interest, within keys.Interval, holds func(keys.Interval) bool) (identity uint64)
+	// each cover the same keys and get the same sum, all those keys were empty for the whole time between the two.
+	NoteEmpty(of Interest, within keys.Interval, holds func(keys.Interval) bool) (identity uint64)
 
-	// PastBarren returns the end of what is known to be barren from key on, or else key.
-	PastBarren(of Interest, key []byte) []byte
+	// PastEmpty returns the end of what is known to be empty from key on, or else key.
+	PastEmpty(of Interest, key []byte) []byte
 
 	// Reserve takes memory for what the command is about to build, beyond two copies of each row that it reads.
 	// If that fails the command must return. Its writes are discarded, and it is run again once there is room.
@@ -97,8 +97,8 @@ type Tx interface {
 	// waiting. It holds under later owners only if the command writes.
 	Watermark(tenant string, channels ...Channel) time.Time
 
-	// Standing is a tenant's, in this range. A write fails if that changes before it commits.
-	Standing(tenant string) Standing
+	// SiteRole is a tenant's, in this range. A write fails if that changes before it commits.
+	SiteRole(tenant string) SiteRole
 
 	// ForgetDiscards reports whether all the keys that the range has discarded may be used again. If not, they soon may.
 	ForgetDiscards() bool
@@ -114,8 +114,8 @@ type Tx interface {
 	// scope's resources (see keys.Resource), the range may go on taking lower versions for the others.
 	RaiseMinVersionFor(minVersion Guard, prefix []byte)
 
-	// MinVersion is the range's for a scope.
-	MinVersion(scope string) uint64
+	// MinVersions are the range's.
+	MinVersions() MinVersions
 
 	// LeastVersion is above every version that a range may have forgotten, by a forced recovery or a forced seal, or 0
 	// if there has been neither. Whatever counts the versions of a Guard goes on from there, since ranges refuse lower ones.

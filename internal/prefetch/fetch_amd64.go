@@ -9,5 +9,5 @@ func goroutine() uintptr
 // Goroutine returns the runtime's record of the calling goroutine, which a switch to its stack reads.
 func Goroutine() Region {
 	const aboutItsSize = 448
-	return Region{goroutine(), aboutItsSize}
+	return Region{from: goroutine(), bytes: aboutItsSize}
 }

@@ -9,7 +9,7 @@ import (
 func TestAnyRegionMayBeFetched(t *testing.T) {
 	for _, from := range []uintptr{0, 1, 4095, math.MaxInt, math.MaxInt - 100, math.MaxUint, math.MaxUint - 100} {
 		for _, bytes := range []uint16{0, 1, 64, math.MaxUint16} {
-			Region{from, bytes}.Fetch()
+			All([]Region{{from, bytes, false}, {from, bytes, true}})
 		}
 	}
 	Goroutine().Fetch()
@@ -21,7 +21,7 @@ func TestAnyRegionMayBeFetched(t *testing.T) {
 func TestFramesAreBoundedThoughTheStackHasMoved(t *testing.T) {
 	inner := Region{from: 1 << 20}
 	for outer, want := range map[uintptr]uint16{1<<20 + 1000: 1256, 1 << 30: 12544, 1 << 10: 12544} {
-		if got := Frames(inner, Region{from: outer}); got != (Region{1<<20 - 256, want}) {
+		if got := Frames(inner, Region{from: outer}); got != (Region{from: 1<<20 - 256, bytes: want}) {
 			t.Errorf("up to %#x the frames are %+v, want %d bytes", outer, got, want)
 		}
 	}

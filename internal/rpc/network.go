@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"strake/internal/experiment"
 	"strake/internal/loop"
 	"strake/internal/names"
 	"strake/internal/socket"
@@ -24,7 +25,11 @@ type Network interface {
 // own calls, and at Go's 15 s the probes of a full mesh outnumber the heartbeats.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 3 * time.Minute}
 
-// TCP is the real network. With TLS set, both ends use it.
+// tcpOnly makes nodes on one machine call each other by TCP, as they would on several. It is off because that takes about 4% more
+// processor time. Turn it on to compare one machine's figures with those of many. See journal/one-machine.md.
+var tcpOnly = experiment.New("tcp-only")
+
+// TCP is the real network. With TLS set, both ends use it. Calls to a loopback address take package socket's shortcut, where there is one.
 type TCP struct{ TLS *tls.Config }
 
 // Loops implements Network.
@@ -36,7 +41,7 @@ func (t TCP) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener = socket.Listener(listener)
+	listener = socket.Listener(socket.WithShortcut(listener))
 	if t.TLS != nil {
 		listener = secureListener{listener, t.TLS}
 	}
@@ -44,11 +49,15 @@ func (t TCP) Listen(addr string) (net.Listener, error) {
 }
 
 // Dial implements Network. A TLS handshake happens with the first write.
-func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := net.Dialer{Control: socket.Prepare, KeepAliveConfig: keepAlive}
-	conn, err := names.System.Dialling(dialer.DialContext)(ctx, "tcp", addr)
-	if err != nil {
-		return nil, err
+func (t TCP) Dial(ctx context.Context, addr string) (conn net.Conn, err error) {
+	if !(experiment.Built && tcpOnly.On()) {
+		conn = socket.DialShortcut(addr)
+	}
+	if conn == nil {
+		dialer := net.Dialer{Control: socket.Prepare, KeepAliveConfig: keepAlive}
+		if conn, err = names.System.Dialling(dialer.DialContext)(ctx, "tcp", addr); err != nil {
+			return nil, err
+		}
 	}
 	conn = socket.Adopt(conn)
 	if t.TLS == nil {

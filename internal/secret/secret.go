@@ -49,15 +49,23 @@ func (s Source) Fetch(dir string) (string, error) {
 	return string(text), nil
 }
 
-func (s Source) read(dir string) ([]byte, error) {
-	path, isFile := strings.CutPrefix(string(s), filePrefix)
+// Path returns the file that the source names, if it names one. A relative path starts from dir.
+func (s Source) Path(dir string) (path string, isFile bool) {
+	path, isFile = strings.CutPrefix(string(s), filePrefix)
 	if !isFile {
-		return run(dir, strings.Fields(strings.TrimPrefix(string(s), commandPrefix)))
+		return "", false
 	}
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(dir, path)
 	}
-	return disk.ReadText(path)
+	return path, true
+}
+
+func (s Source) read(dir string) ([]byte, error) {
+	if path, isFile := s.Path(dir); isFile {
+		return disk.ReadText(path)
+	}
+	return run(dir, strings.Fields(strings.TrimPrefix(string(s), commandPrefix)))
 }
 
 func run(dir string, words []string) ([]byte, error) {

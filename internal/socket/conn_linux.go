@@ -19,33 +19,45 @@ import (
 	"strake/internal/wait"
 )
 
-const maxGathered = 16
+const (
+	maxGathered = 16
 
-// Adopt takes a TCP connection from Go's poller and returns its replacement.
+	// Room to write is watched only while it is wanted, since a Unix socket announces it after each of its peer's reads.
+	alwaysWatched = unix.EPOLLIN | unix.EPOLLRDHUP
+
+	// A Unix socket's buffer does not grow by itself. This is what TCP's may grow to.
+	unixBufferBytes = 4 << 20
+)
+
+// Adopt takes a TCP or Unix connection from Go's poller and returns its replacement.
 // Where it cannot, it returns the connection as it is.
 func Adopt(original net.Conn) net.Conn {
-	tcp, ok := original.(*net.TCPConn)
-	if !ok {
+	_, isTCP := original.(*net.TCPConn)
+	_, isUnix := original.(*net.UnixConn)
+	if !isTCP && !isUnix {
 		return original
 	}
 	epoll := loop.SharedEpoll()
 	if epoll == nil {
 		return original
 	}
-	fd, err := duplicate(tcp)
+	fd, err := duplicate(original.(syscall.Conn))
 	if err != nil {
 		return original
 	}
-	c := &conn{epoll: epoll, fd: fd, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), peerClosed: make(chan struct{})}
+	c := &conn{epoll: epoll, fd: fd, local: original.LocalAddr(), remote: original.RemoteAddr(), peerClosed: make(chan struct{})}
 	c.reading.init()
 	c.writing.init()
 	c.reading.ready.Store(true)
 	c.dateHandshake()
-	if epoll.Watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, c) != nil {
+	if epoll.Watch(fd, alwaysWatched, c) != nil {
 		c.Close()
 		return original
 	}
 	original.Close()
+	if isUnix {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, unixBufferBytes/2) // The kernel doubles it, and the connection works without it.
+	}
 	if peer, ok := c.remote.(*net.TCPAddr); ok && peer.IP.IsLoopback() {
 		forgoCongestionControl(uintptr(c.fd)) // Its listener may have been for any address.
 	}
@@ -67,8 +79,8 @@ func forgoCongestionControl(fd uintptr) {
 }
 
 // duplicate returns a descriptor of the same socket that Go's poller knows nothing of.
-func duplicate(tcp *net.TCPConn) (duplicated int, err error) {
-	raw, err := tcp.SyscallConn()
+func duplicate(original syscall.Conn) (duplicated int, err error) {
+	raw, err := original.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
@@ -95,9 +107,13 @@ type conn struct {
 	connectedAfter time.Time
 
 	// Guarded by writing.turn.
-	written  int64  // To the kernel.
-	backlog  []byte // What the kernel had no room for when the writer could not wait.
-	gathered []byte // Nil unless writes are being gathered.
+	written   int64  // To the kernel.
+	backlog   []byte // What the kernel had no room for when the writer could not wait.
+	gathered  []byte // Nil unless writes are being gathered.
+	wantsRoom bool   // The loops watch for it.
+
+	postponing atomic.Bool // The next Write may be postponed.
+	postponed  atomic.Bool // The backlog is such a write, and no writer has taken it over. It changes under writing.turn.
 
 	// mu is held for each system call, so that Close cannot free fd under it. A read and a write would
 	// wait for each other in the kernel anyway, and the loop that slept there would lose its core.
@@ -117,6 +133,9 @@ func (c *conn) Ready(events uint32) {
 	}
 	if ended || events&unix.EPOLLOUT != 0 {
 		c.writing.notify()
+		if c.postponed.Load() {
+			c.sendSoon(false)
+		}
 	}
 }
 
@@ -177,7 +196,12 @@ func (c *conn) Read(p []byte) (int, error) {
 	return 0, nil
 }
 
-func (c *conn) Write(p []byte) (int, error) { return c.writeAll(net.Buffers{p}) }
+func (c *conn) Write(p []byte) (int, error) {
+	if c.postponing.Load() && c.postponing.Swap(false) && c.postpone(p) {
+		return len(p), nil
+	}
+	return c.writeAll(net.Buffers{p})
+}
 
 // writeAll never waits while a task has the connection, whoever calls. Closing a TLS connection writes to it.
 func (c *conn) writeAll(buffers net.Buffers) (written int, err error) {
@@ -214,6 +238,7 @@ func (c *conn) sendBacklog(mayWait bool) error {
 	if len(c.backlog) == 0 {
 		return nil
 	}
+	c.postponed.Store(false)
 	n, _, err := c.sendAll(net.Buffers{c.backlog}, mayWait)
 	c.backlog = c.backlog[n:]
 	if err == nil {
@@ -227,15 +252,38 @@ func (c *conn) sendAll(buffers net.Buffers, mayWait bool) (written int, unsent n
 		var n int
 		n, err = c.send(buffers)
 		if err == syscall.EAGAIN {
-			err = c.writing.await(mayWait)
+			if err = c.watchForRoom(true); err == nil {
+				err = c.writing.await(mayWait)
+			}
 		}
 		written, buffers = written+n, consume(buffers, n)
 		if n == maxTransferBytes && mayWait {
 			runtime.Gosched()
 		}
 	}
+	if err == nil {
+		err = c.watchForRoom(false)
+	}
 	c.written += int64(written)
 	return written, buffers, err
+}
+
+// watchForRoom misses nothing, since the kernel reports at once any room that there is already.
+func (c *conn) watchForRoom(wanted bool) error {
+	if c.wantsRoom == wanted {
+		return nil
+	}
+	c.wantsRoom = wanted
+	events := uint32(alwaysWatched)
+	if wanted {
+		events |= unix.EPOLLOUT
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed.Load() {
+		return net.ErrClosed
+	}
+	return c.epoll.Rewatch(c.fd, events)
 }
 
 func (c *conn) send(buffers net.Buffers) (int, error) {
@@ -276,6 +324,9 @@ func (c *conn) failure(op string, err error) error {
 }
 
 func (c *conn) Close() error {
+	for !c.trySendPostponed() {
+		runtime.Gosched()
+	}
 	c.mu.Lock()
 	wasClosed := c.closed.Swap(true)
 	c.mu.Unlock()

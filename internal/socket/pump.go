@@ -125,6 +125,8 @@ func (p *pump) Flush() (done bool, err error) {
 	return !p.writing, p.writeErr
 }
 
+func (p *pump) Postpone() {}
+
 func (p *pump) Write(b []byte) (int, error) {
 	p.mu.Lock()
 	for p.writing {

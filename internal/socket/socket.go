@@ -1,7 +1,9 @@
-// Package socket puts TCP connections in the hands of the process's loops.
+// Package socket puts connections in the hands of the process's loops.
 //
 // An adopted connection is watched by package loop, and not by Go's poller. A task reads and writes it
 // as a Stream, and never waits. A goroutine may still use it as a net.Conn, as for a handshake.
+//
+// Processes on one machine need not go through TCP. A listener on loopback may have a Unix socket beside it (shortcut_linux.go).
 //
 // Invariants:
 //  1. An adopted connection behaves as the net.Conn that it replaces.

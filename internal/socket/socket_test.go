@@ -30,7 +30,14 @@ func connect() (dialed, accepted net.Conn, stop func(), err error) {
 	return dialed, accepted, func() { dialed.Close(); accepted.Close() }, err
 }
 
-func TestAnAdoptedConnectionBehavesAsAnyOther(t *testing.T) { nettest.TestConn(t, connect) }
+// ways are the kinds of connection that this system has.
+var ways = map[string]nettest.MakePipe{"over TCP": connect}
+
+func TestAnAdoptedConnectionBehavesAsAnyOther(t *testing.T) {
+	for way, connect := range ways {
+		t.Run(way, func(t *testing.T) { nettest.TestConn(t, connect) })
+	}
+}
 
 func TestWriteAllSendsEveryBufferInOrder(t *testing.T) {
 	writer, reader, stop, err := connect()
@@ -115,9 +122,9 @@ func TestASuspendedReadResumesWhenItCanReturn(t *testing.T) {
 			}
 			var reader loop.Coroutine
 			suspended := wait.NewSignal()
-			reader.Init(loop.Shared(), loop.Intake, func(stay loop.Stay) {
+			reader.Init(loop.Shared(), loop.Intake, func(loopHandle loop.Handle) {
 				if !wait.Closed(resumed) {
-					suspender.BeforeWaiting(func() bool { suspended.Notify(); return stay.Suspend() }, nil)
+					suspender.BeforeWaiting(func() bool { suspended.Notify(); return loopHandle.Suspend() }, nil)
 					_, _ = near.Read(make([]byte, 1))
 					close(resumed)
 				}

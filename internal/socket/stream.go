@@ -28,6 +28,10 @@ type Stream interface {
 	// Read and Write wait, within the connection's deadlines. They take the place of the connection's own.
 	Read(p []byte) (int, error)
 	Write(p []byte) (int, error)
+
+	// Postpone is for a caller on a loop. It lets the next write, if that is short, be put off until the end of the pass. Its failure then
+	// shows only to the reader. Close sends what there is room for, and an empty Write to the adopted connection waits for the rest.
+	Postpone()
 }
 
 // NewStream needs no goroutine if conn is adopted, or wraps an adopted connection that it gives by a method NetConn,

@@ -95,5 +95,7 @@ func (s *adoptedStream) Flush() (done bool, err error) {
 	return err == nil, c.failure("write", err)
 }
 
+func (s *adoptedStream) Postpone() { s.inner.postponing.Store(true) }
+
 func (s *adoptedStream) Read(p []byte) (int, error)  { return s.outer.Read(p) }
 func (s *adoptedStream) Write(p []byte) (int, error) { return s.outer.Write(p) }

@@ -23,15 +23,17 @@ func forEachStream(t *testing.T, test func(t *testing.T, near, far Stream, close
 		"pumped":  func(_ *testing.T, near, far net.Conn) (net.Conn, net.Conn) { return opaque{near}, opaque{far} },
 		"TLS":     secure,
 	} {
-		t.Run(name, func(t *testing.T) {
-			near, far, stop, err := connect()
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer stop()
-			near, far = wrap(t, near, far)
-			test(t, NewStream(near), NewStream(far), near.Close)
-		})
+		for way, connect := range ways {
+			t.Run(name+" "+way, func(t *testing.T) {
+				near, far, stop, err := connect()
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer stop()
+				near, far = wrap(t, near, far)
+				test(t, NewStream(near), NewStream(far), near.Close)
+			})
+		}
 	}
 }
 

@@ -26,12 +26,12 @@ These were in the documents and the journal, or were noted in passing by those w
 | An abandoned write came back if it was pipelined. | Fixed: [pipelined-write](pipelined-write.md) |
 | So did one behind the recommended proxy. | Fixed by recommending a balancer that forwards packets: [proxied-write](proxied-write.md) |
 | So may one behind any proxy that ends TCP. | Limit, which [no server can remove](proxied-write.md#why-no-server-can-fix-it): [the guarantees](../../docs/guarantees.md) |
-| So may one whose client gives up without closing, and for 10 s one whose hang-up is held up. | Limit: [promises](../../docs/guarantees.md#the-life-of-a-write) |
+| So may one whose client gives up without closing, and for 10 s one whose hang-up is held up. | Limit: [promises](../../docs/reference/late-writes.md) |
 | A prune damaged a backup that was kept; `--keep` kept a damaged one and removed the last sound one. | Fixed: [prune](prune.md) |
 | A backup has no common instant across keys. | Limit: [backups](../../docs/operations/backups.md#what-a-backup-holds) |
 | Queues showed half filled during a restore. | Fixed: [restore-again](restore-again.md) |
 | A rebuild lost writes if the mirror was behind, or before the first snapshot after another rebuild. | Fixed: [mirror-behind](mirror-behind.md) |
-| A rebuild may lose writes with an old disk besides missing racks. | Limit: [promises](../../docs/guarantees.md#losing-every-coordinators-disk) |
+| A rebuild may lose writes with an old disk besides missing racks. | Limit: [promises](../../docs/reference/coordinator-faults.md#losing-every-coordinators-disk) |
 | A large cluster will usually need `--accept-data-loss` to rebuild. | Limit: [rebuild](../rebuild.md#what-is-left). It is asked for only if nodes in two racks cannot be read, and then the doubt is real. |
 | Two old disks in two racks can cut acknowledged bytes from a seal. | Limit, beyond the promise: [the seal rule](../seal-rule.md) |
 | So can a machine whose memory is rolled back along with its disk, if no other replica answers. | Limit: [the seal rule](../seal-rule.md) |
@@ -63,7 +63,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | It still may after a stall of over 35 s, if its blob goes or is moved meanwhile. | Open: [small-hangs](small-hangs.md#left) |
 | A node whose rack had been changed was refused without a word. | Fixed: [changed-rack](changed-rack.md) |
 | A node that had never started could not be removed. | Fixed: [revocation](revocation.md) |
-| One hung disk kept its node from starting. | Fixed, but for its first start and a coordinator's `data_dir`: [hung-disk-at-start](hung-disk-at-start.md#left) |
+| One hung disk kept its node from starting. | Fixed: [hung-disk-at-start](hung-disk-at-start.md) |
 | Two stalls, of 25 and 63 s, with a hung disk on a busy machine whose disks may have been full. | Not reproduced, and so not explained. With [hung-read](hung-read.md) fixed, five disks hung in turn for 14 s on ext4, and five on XFS, at load averages of 58 to 90 on 32 cores. No write waited over 1.5 s. Those disks were not full. In two more runs five disks that were 77 to 93% full hung in turn for 20 s, by the fault file, and no write waited over 0.2 s. |
 | On 200 small machines a hot depot took its range out of service. | Fixed: [crowded-owner](crowded-owner.md). The latest run of a hot depot on 200 machines had a gap of 3.9 s. Waits on links that are all nearly full are open, as [busy-links](busy-links.md). |
 | 600 starved nodes once had a gap of 19.9 s. | Fixed: [many-nodes](many-nodes.md). That gap was probably [slow-open](slow-open.md), and later ones of 11 to 14 s came mostly of refusals by lot. The run on one machine was not repeated, and no deadline holds for [processes that get no processor](many-nodes.md#left). |
@@ -89,7 +89,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | Cold reads for thousands of clients take more than the budget of memory. | Fixed: [memory](memory.md). |
 | Nothing starts while another program takes all the space that is freed. | Limit: [disks that lie](../disks-that-lie.md) |
 | Four servers with full windows on one node may be refused. | Fixed: [full-windows](full-windows.md) |
-| A failover gives 500 if a checkpoint comes between a write and the question. | Limit: [promises](../../docs/guarantees.md#the-life-of-a-write) |
+| A failover gives 500 if a checkpoint comes between a write and the question. | Limit: [promises](../../docs/reference/late-writes.md) |
 | A backup's snapshots held up other flushes. | Fixed: [upkeep-stall](upkeep-stall.md) |
 | The restore of a blob of 50,000 blocks into a linked account had not ended after 13 minutes. | Not reproduced, in one run: with blocks of 128 bytes it took 82 s, nearly all of it loading, and the secondary had the right bytes. By reading, an owner stores such blocks one after another, and no timeout starts the blob again. |
 | 149 racing requests for directories got 500. | Not reproduced as a fault, in one run: of 2,701 racing creates, renames and deletes, seven got the 500 that [says a conflict arose halfway](../../docs/reference/data-lake.md#what-is-not-atomic). None took over 10 s, and no name was left both a file and a directory. |

@@ -71,9 +71,23 @@ That does not end the long waits. Five of the six that were traced began with a 
 So few runs cannot tell these apart. The last two were not kept: waits of over 10 s remain, and both leave a range longer with [a faulty owner](excused-owner.md).
 In the run of 27.8 s a split's last flush was given up by two owners in a row, which is the rule that [narrowed-split](narrowed-split.md) needs.
 
+## With a measured rate
+
+The cluster now [measures its links' rate](../full-links.md#measuring-the-rate), so hardly any node is called `limping` in this test. The long waits that remain follow splits and moves for queues. The queues come from a replica's full link, so the changes help little, and each stops its range for 1.5 to 3 s of last flush.
+
+| | runs over 10 s | median, s | worst, s |
+| --- | --- | --- | --- |
+| as now | 2 of 18 | 4.2 | 15.6 |
+| While half of the links are full, no neighbour moves, and only a growing backlog is split. | 4 of 27 | 4.0 | 17.1 |
+| That from a third of the links, and only for a range with over the mean server's work. | 1 of 24 | 4.0 | 24.0 |
+
+Neither was kept. They are the commits "Try leaving a cluster alone while most of its links are full" and the next. In the run of 24 s next to nothing was changed, so leaving ranges alone is no cure either. What is missing is that a log leaves a replica whose link is full, or that compactions yield to it.
+
+With the fix of [resting-range-stays](resting-range-stays.md), 9 runs of 33 had a wait of over 10 s, and the worst was 29.6 s. Just before it, 5 of 25 did, and the worst was 16.8 s. These samples do not show a change, and in twenty runs whose events were kept that fix's rule made at most one move.
+
 ## Left
 
-Nodes that know their links' rates now [report their use](../full-links.md), and no wait then passed 5.1 s in fifteen runs. The bug remains where the rate is unknown, as in its test. No wait is bounded under a load that the links cannot carry.
+With [a stated rate](../full-links.md) no wait had passed 5.1 s in fifteen runs, which may have been luck. No wait is bounded under a load that the links cannot carry.
 
 ## Tests
 

@@ -11,7 +11,7 @@ A probe waits in the link's queue behind the rows, for over the 20 ms that a nod
 
 ## Fix
 
-A node that [knows its link's rate](../full-links.md) is no longer called `limping` while that link is full: `TestASoundOwnerThatKnowsItsLinksRateIsNotCalledLimping`. It is open for one that does not.
+Its watchers [measure what a sound link carries](../full-links.md#measuring-the-rate), and a node that carries 60% of that is not called `limping`. One whose link is much narrower than the others' still is, and its ranges do better elsewhere.
 
 ## Tried and failed
 
@@ -36,7 +36,7 @@ A delay could be excused if the bytes in flight explain it at the rate that the 
 
 ## Tests
 
-`TestASoundOwnerWhoseLinkOneKeyFillsIsNotCalledLimping` is expected to fail. Its mark excuses that verdict only of a node that has owned the range, and no failover or third move.
+`TestASoundOwnerWhoseLinkOneKeyFillsIsNotCalledLimping` failed before.
 
 ## Cost
 

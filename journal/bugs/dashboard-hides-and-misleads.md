@@ -19,4 +19,4 @@ The heat map still draws a range's old heat beside every row that has since been
 
 ## Tests
 
-`TestUsageListsTheLargestThoughTheyAreIdle`, `TestSeriesAreBoundedAndAStuckQueueStaysListed`, `TestTheUsageSaysThatAFrontendHasRestarted`, `TestACoordinatorThatGoesAndComesBackMakesTwoEvents` and `TestWhoUsesTheClusterAndWhy`.
+`TestUsageListsTheLargestThoughTheyAreIdle`, `TestSeriesAreBoundedAndAStuckQueueStaysListed`, `TestTheUsageSaysThatAFrontendHasRestarted`, `TestACoordinatorThatGoesAndComesBackMakesTwoEvents`, `TestUncheckedNodesAreCountedAndSlowRequestsAreLegible` and `TestWhoUsesTheClusterAndWhy`.

@@ -50,6 +50,11 @@ The range leaves during its rest if a fail-slow owner serves under 80% of what i
 
 The first case of `TestARangeThatHasJustMovedLeavesAnyFaultyOwner` failed before. The cost is one more move of a range whose requests have become dearer.
 
+## The fifth fix
+
+The cluster now [measures its links' rate](../full-links.md#measuring-the-rate), which tells the two tests at the end of this file apart. A range leaves any fail-slow owner whose link and processors have room, whatever its load and however many owners have queues.
+The second case of `TestARangeThatHasJustMovedLeavesAnyFaultyOwner` passes, and the fourth fix is deleted. After four such moves in a row the range rests for four minutes, since it is then the likelier cause. The rest of this file is from before that.
+
 ## Limits
 
 A range still stays out its rest at an owner that serves over 30% of what another did, if its load has risen too. So does one at a third faulty owner in a row, if that has never served it well, or if its log has over 16 MiB.

@@ -18,10 +18,13 @@ If `data_dir` leaves a call unanswered for 5 s at a start, or its label cannot b
 If it answers later, its label is checked as at any start, and it is put into service. A `data_dir` that is not mounted is treated alike, if another disk is mounted and none lies within it.
 On a node that is also a coordinator the other roles start, and the coordinator has no say until the directory answers.
 
+A node that knows no founding, being new or reinstalled, [opens no disk](#tried-and-failed) while one label hangs or cannot be read. It asks the leader, and takes that founding unless a disk that answers names another. It then starts as any other node does.
+
 ## Tests
 
 `TestANodeStartsWithoutADiskThatHangs` and `TestANodeWaitsForItsOnlyDisk`, in `internal/stream/extent`.
-For `data_dir`, `TestANodeStartsWhicheverOfItsDisksHangs` and `TestANodeWithOtherDisksStartsThoughItsDataDirectoryIsNotMounted` in `internal/node`, and `TestANodeStartsWithoutADataDirectoryThatHangs` and `TestACoordinatorsOtherRolesStartWithoutADataDirectoryThatHangs` in `test/operations`.
+For `data_dir`, `TestANodeThatKnowsItsFoundingStartsThoughItsDataDirectoryHangs` and `TestANodeWithOtherDisksStartsThoughItsDataDirectoryIsNotMounted` in `internal/node`, and `TestANodeStartsWithoutADataDirectoryThatHangs` and `TestACoordinatorsOtherRolesStartWithoutADataDirectoryThatHangs` in `test/operations`.
+For a node that knows no founding, `TestANodeThatKnowsNoFoundingStartsWithoutAFaultyDisk` there, and `TestANodeWithAHungDiskTakesNoFoundingThatAnotherDiskContradicts` in `internal/node`.
 
 ## Cost
 
@@ -37,8 +40,11 @@ A node that has lost `known.json` asks its disks for its founding. Two ways to s
   They kept the old founding for good, and refused their own disks even after a restart with those sound. A rebuild asked for `--accept-data-loss`, and a blob was then read with the old cluster's content.
   A node that waits sees both foundings, and refuses to start: `TestANodeTakesNoFoundingFromAStaleDiskWhileItsOwnHangs`, in `internal/node`.
 
-A third way was worked out, and not built: to open no disk until a leader has named its founding, and then go on without the hung one. That keeps stale disks out of a rebuild. But a new node and a reinstalled one whose only labelled disk hangs
-have the same folder, and the same disks that answer. To start the first is therefore to let the second join a wrong founding, as in the first attempt. Only a founding that `strake node add` writes into the folder could tell them apart.
+The third way is the one that is now built: open no disk until a leader has named its founding. It keeps stale disks out of a rebuild. It was first rejected, because a new node and a reinstalled one whose only labelled disk hangs
+have the same folder, and the same disks that answer. To start the first is to let the second join a wrong founding.
+
+That objection was overrated. A wrong founding arises only by command, and that command refuses while this node is silent, unless the operator names it. The node then does just what it always did if that disk was not mounted instead of hung: it joins, and leaves the disk untouched when it comes back.
+A founding that `strake node add` writes into the folder would have told the two apart, but not in Kubernetes, nor for a folder from `strake init`.
 
 ## Attempts to break it
 
@@ -59,8 +65,4 @@ Meanwhile their front-ends served nothing, `coordinator found` was still waiting
 
 ## Left
 
-One case still breaks the promise that a node goes on without a failed disk. Nothing is lost: to the others the node is down, and its replicas are repaired.
-`TestANodeStartsWhicheverOfItsDisksHangs` shows it, and is expected to fail.
-
-A node that knows no founding waits for every listed disk: a new one, or one that has lost `known.json`. The hung disk may be the only one that names its founding, and another may name a stale one.
-  To start without it could put the node into [an empty cluster](empty-cluster.md), and waiting is the lesser harm. For the same reason it refuses to start if reading a listed disk's label fails.
+A node that knows no founding, and has a faulty disk, waits until a coordinator leads. So such a node of a cluster that is not founded yet must be named with `strake coordinator found --without`, and a rebuild counts a reinstalled one as down. Both are what that disk's silence calls for.

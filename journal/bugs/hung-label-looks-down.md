@@ -16,6 +16,9 @@ The list asks one that has not answered again, with no membership. It shows the 
 
 `TestACoordinatorWhoseLabelHangsIsNotListedAsDown`, in `test/operations`.
 
+The test once failed on a busy machine. A follower records the founding in its label in the next probe of its disk, up to a second after the cluster is healthy, and in 17 runs of 50 the test made the label hang before that.
+The probe then hung too, and after 3 s the list rightly said that the disk did not answer. The test now waits for the founding first, and requires what it did before.
+
 ## Cost
 
 The list takes up to a second longer if a coordinator is silent.

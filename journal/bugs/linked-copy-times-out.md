@@ -10,7 +10,7 @@ For each span that a command writes, the primary looks for a row of the same par
 
 ## Fix
 
-The spans are kept by partition key and extent, in order, and are searched by halves (`internal/partition/server/lenders.go`). The same copies took 0.16 s each.
+The spans are kept by partition key and extent, in order, and are searched by halves (`internal/partition/server/sites/lenders.go`). The same copies took 0.16 s each.
 
 ## Tests
 

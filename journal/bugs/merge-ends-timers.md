@@ -8,7 +8,7 @@ That happened in three runs of three, and in one run of 4ec3250f. Both lasted in
 
 ## Cause
 
-When an outage is not counted, run time goes on from a value that is up to a minute old. A range that has been written since is ahead by as much, and runs at half speed for up to two minutes. An idle range has the cluster's time. A merge takes the later clock, in `internal/partition/server/formats.go`, so the idle range's timers jump ahead.
+When an outage is not counted, run time goes on from a value that is up to a minute old. A range that has been written since is ahead by as much, and runs at half speed for up to two minutes. An idle range has the cluster's time. A merge takes the later clock, in `internal/partition/server/records/records.go`, so the idle range's timers jump ahead.
 
 [rebooted-backup-ends-timers](rebooted-backup-ends-timers.md) and [failover-revives-lease](failover-revives-lease.md) come from the same lead.
 

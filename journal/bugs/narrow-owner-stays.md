@@ -12,8 +12,20 @@ A trickle of batches so keeps the owner in place, though their clients have long
 
 ## Fix
 
-There is none. Counting a trickle as no progress would also move ranges off owners that are only overloaded, and there was no time to test that against the scenarios of overload.
+An owner also reports a range as unable to write while the oldest record in its log has waited for over 2 s. A batch that gets through does not end that, if the next is as old.
+We had feared that this would move ranges off owners that are only overloaded. But credit holds an overloaded log's lag near 0.1 s, and the simulation's tests of surges, floods and narrow links pass as before.
+
+| the script's longest gap in each cluster | clusters | median | worst |
+| --- | --- | --- | --- |
+| before, this time | 8 | 4.7 s | 8.4 s |
+| now | 28 | 2.6 s | 5.8 s |
+
+So the script did not pass 10 s again before the fix, and the test below is the better evidence of the cause.
+
+## Cost
+
+A range whose every write takes over 2 s to be logged, for 2 s on end, fails over, though another owner may do no better.
 
 ## Tests
 
-`test/known/scripts/calls/narrow-owner-stays.py`.
+`TestALogThatOnlyTricklesIsReportedAsStuck` failed before. The script was `test/known/scripts/calls/narrow-owner-stays.py`, and went with the mark.

@@ -42,6 +42,13 @@ Three runs of 30 had a wait of over 10 s, and the longest was 16.4 s. Having the
 `TestAPartLeavesAFaultyOwnerJustAfterItsSplit` and `TestTheSplitOfASurgeGoesOnAtTheNextOwnerAtOnce` failed before. `TestASurgeIsServedInTimeThoughItsOwnersLinkNarrowsDuringTheSplit` showed the second cause in 15 runs of 20, and now in none of 40, each of three clusters.
 It has since gained a fourth cluster, whose link narrows as the split begins. Its mark excuses a wait of up to 25 s.
 
+## With a measured rate
+
+With [the links' rate measured](../full-links.md#measuring-the-rate), and a held-up range's log [replayed early](../gaps-at-full-size.md#the-eighth-run), 1 run of 20 still had a wait of 10.6 s, with the fault 0.65 s into the surge. The median of the 80 clusters' longest waits was 5.4 s.
+Just before and after the rate was measured, 2 runs of 32 and none of 32 had one. These samples do not show a change.
+
+After [resting-range-stays](resting-range-stays.md) was fixed, a link that narrows 1.5 s into the surge spoilt the split in 4 runs of 30, against 4 of 31 before, and the longest waits were 6.7 and 8.6 s. One other run of that case had 16.5 s, and its events were not kept.
+
 ## Left
 
 The retry of a write that has timed out goes behind the backlog, and nothing keeps the two within 10 s. So that test keeps its mark.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[The guarantees](../../docs/guarantees.md#losing-every-coordinators-disk) say that each change of the metadata is on at least two racks. An independent test of disks listed a new disk in place of the old one on all three nodes.
+[The guarantees](../../docs/reference/coordinator-faults.md#losing-every-coordinators-disk) say that each change of the metadata is on at least two racks. An independent test of disks listed a new disk in place of the old one on all three nodes.
 For about 0.5 to 1 s after each of three such swaps, `strake coordinator rebuild --dry-run` found "no complete snapshot of the metadata". The verdict was healthy for part of that time.
 
 When the coordinators lost their disks just then, the rebuild failed in three runs of three. In one of those the old disks were listed again, and the rebuild then lost nothing.

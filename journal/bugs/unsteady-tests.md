@@ -139,3 +139,5 @@ Takeovers, and extents with a node that has failed, do not wait. The price is th
 
 The last was found by giving each of 1,438 cheap tests in virtual time 2.5 s of repeats under the race detector, about 178,000 runs in all. That also showed the disk's scheduler giving a repair less than a compaction, which had [just been mended](../repair-rate.md). No other test failed.
 The 68 tests that were new in those packages and the others without clusters then had 8 s each, and twelve new tests of real clusters ran three times each. None failed, but a simulation of the balancer outlasted the sweep's five minutes on its second run.
+
+A later search [recorded how near each check came to its limit](../finding-flakes.md), and found that `TestASlowRequestIsBlamedOnItsCause` failed one run in 120.

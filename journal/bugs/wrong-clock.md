@@ -20,7 +20,7 @@ A range's time never goes back, and front-ends judged dates by the first range's
 - When every machine has booted, a majority's clocks are believed for an outage of up to a day. Otherwise the time goes on from where it was.
 - Front-ends go by the cluster's time and not a range's. A range that is ahead runs at half speed.
 
-[The promises](../../docs/guarantees.md#time) have the exact terms.
+[The promises](../../docs/reference/timers.md) have the exact terms.
 
 ## Tests
 
@@ -57,7 +57,7 @@ or 4 s back in an uptime, a wall clock or both, and a leader that shared the fau
 | both | 2 | 2 | The same two, where both of the leader's clocks have the fault. |
 
 Nothing changed where the leader shared the faulty survivor's kernel, or where only the leader was faulty. Each case that was made wrong takes like faults on two machines, and some that were mended take only one.
-But virtual machines on one host have different boot IDs and may jump together, and a time that is ahead ends timeouts early. [The promise](../../docs/guarantees.md#time) covers those cases, whichever machine leads, and they are right today. So none was kept.
+But virtual machines on one host have different boot IDs and may jump together, and a time that is ahead ends timeouts early. [The promise](../../docs/reference/timers.md) covers those cases, whichever machine leads, and they are right today. So none was kept.
 
 Last, a new leader polled every coordinator, itself included, until the time was set. Each machine had one vote, by its boot ID, and none if a server on it was up. The votes were of the same three kinds, and could choose among the same times.
 Under one rule most of the votes had to bear a time out. Under the other all had to, and there had to be two. It took about 130 lines, and a new call between coordinators.

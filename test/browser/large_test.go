@@ -197,3 +197,23 @@ func TestSixHundredNodes(t *testing.T) {
 	p.showOnAPhone("600-nodes-narrow")
 	p.await(`new Set($$("#keys code").map((key) => key.innerText)).size == 10 && $$("#keys code").every((key) => key.scrollWidth <= key.clientWidth)`)
 }
+
+func TestUncheckedNodesAreCountedAndSlowRequestsAreLegible(t *testing.T) {
+	streams, partitions := accounts(0, rand.New(rand.NewPCG(1, 1)))
+	status, history := admin.Describe(nil, coordinator.Membership{}, streams, partitions), new(dashboard.History)
+	for i := range 3 {
+		status.Nodes[i].State = admin.Unready
+	}
+	history.Add(time.Now(), status)
+	meter := traffic.NewMeter(func(string) bool { return true })
+	r := traffic.Request{Began: time.Now(), Took: trace.Stages * time.Second, Status: 200, Path: bytes.NewBufferString("/a/%C3%A9t%C3%A9%E2%80%AE"), Trace: new(trace.Request)}
+	for _, stage := range trace.InOrder {
+		r.Trace.Add(stage, time.Second)
+	}
+	meter.Count(&r)
+
+	p := openMadeUp(t, history, usage.Merge([]admin.Answer[traffic.Report]{{Node: "r1n1", Value: meter.Report()}}))
+	p.await(`/597\s+of 600; 3 more answer/.test($("#figures").innerText)`)
+	p.awaitText("#slowest", "/a/été%E2%80%AE") // The last would reverse the line.
+	p.await(fmt.Sprintf(`new Set($$("#slowest .stages i").map((part) => getComputedStyle(part).getPropertyValue("--tone")).filter(Boolean)).size == %d`, trace.Stages))
+}

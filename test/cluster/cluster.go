@@ -25,6 +25,8 @@ import (
 	"time"
 
 	"strake/internal/admin"
+	"strake/internal/local"
+	"strake/internal/node"
 )
 
 // Timeout is how long a wait lasts before it fails the test. It is no promise of
@@ -155,6 +157,11 @@ func (c *Cluster) Launch() {
 // The flags apply to this start only.
 func (c *Cluster) UpWith(binary string, flags ...string) {
 	c.t.Helper()
+	for _, id := range c.stopped("") { // Up to 0.8.0, strake up does not wait for the ports of nodes that were just killed.
+		if config, err := node.ReadConfig(filepath.Join(c.Dir, id, local.ConfigFile)); err == nil {
+			node.AwaitPorts(config)
+		}
+	}
 	c.launch(binary, flags...)
 	_, err := RunWith(binary, "status", "--wait", "60s", "--dir", c.Dir)
 	c.must(err)

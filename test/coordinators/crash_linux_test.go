@@ -12,23 +12,23 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"strake/internal/backup"
 	"strake/internal/coordinator"
 	"strake/internal/local"
 	"strake/internal/node"
-	"strake/internal/object/account"
 	"strake/test/cluster"
 	"strake/test/must"
 )
 
 // awaitFreshStart keeps the coordinators writing until one's etcd has crashed, and then leaves no majority without it.
 func awaitFreshStart(t *testing.T, c *cluster.Cluster, ledger *cluster.Ledger, victim string, pid, entryBytes int) {
-	note := account.BackupNote{Place: "nowhere", Begun: strings.Repeat("x", entryBytes)}
+	note := backup.BackupNote{Place: "nowhere", Begun: strings.Repeat("x", entryBytes)}
 	c.Await("etcd to crash", func() error {
 		if c.PID(victim) != pid {
 			t.Fatal("the process has ended")
 		}
 		for range 50 {
-			_, _ = account.NoteBackup.CallWithin(t.Context(), time.Second, c.Admin.Leader, note) // It only takes an entry in the log.
+			_, _ = backup.NoteBackup.CallWithin(t.Context(), time.Second, c.Admin.Leader, note) // It only takes an entry in the log.
 		}
 		if !hasLogged(c, victim, node.RestartNotice) {
 			return errors.New("it has not")

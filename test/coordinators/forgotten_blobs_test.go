@@ -104,7 +104,7 @@ func TestOldOwnersCanBeFencedWithoutALeader(t *testing.T) {
 	c, blobs := startWithScans(t)
 	must.Get(blobs.UploadBuffer(t.Context(), "scans", "before", nil, nil))
 	c.Kill(c.IDs(admin.Coordinator)...)
-	unfenced := c.Admin.FenceOldWriters(t.Context(), 1)
+	unfenced := c.Admin.Recovery().FenceOldWriters(t.Context(), 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if _, err := blobs.UploadBuffer(ctx, "scans", "after", nil, nil); err == nil || len(unfenced) > 0 {

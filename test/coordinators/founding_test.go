@@ -68,7 +68,7 @@ func TestRebuildWithEverySystemDiskLost(t *testing.T) {
 	c.Status()
 	c.StartNodes(c.IDs(admin.Extent)...)
 	c.Await("the nodes to be read", func() error {
-		found, err := c.Admin.ReadMirror(t.Context())
+		found, err := c.Admin.Recovery().ReadMirror(t.Context())
 		if unread := slices.Concat(found.Unread, found.UnknownNodes); len(unread) > 0 {
 			return errors.New(unread[0].ID + " is not")
 		}

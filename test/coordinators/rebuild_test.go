@@ -222,10 +222,10 @@ func TestRebuildOverASurvivorThatIsBehind(t *testing.T) {
 func TestRebuildRefusesAStateThatHasMovedOn(t *testing.T) {
 	c, ledger := startFive(t)
 	awaitMirror(c)
-	early := must.Get(c.Admin.ReadMirror(t.Context()))
+	early := must.Get(c.Admin.Recovery().ReadMirror(t.Context()))
 	ledger.Record()
 	foundAnother(t, c)
-	if _, err := c.Admin.Rebuild(t.Context(), early, account.AsBefore); err == nil || !strings.Contains(err.Error(), "while it was being read") {
+	if _, err := c.Admin.Recovery().Rebuild(t.Context(), early, account.AsBefore); err == nil || !strings.Contains(err.Error(), "while it was being read") {
 		t.Fatalf("rebuilding from an early state: %v", err)
 	}
 	awaitVoting(t, c)

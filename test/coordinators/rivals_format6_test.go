@@ -79,7 +79,7 @@ func recoverTwice(t *testing.T, numbers ...uint64) (c *cluster.Cluster, halves [
 // awaitRefusedRebuild returns what a rebuild says, once it can read every storage node.
 func awaitRefusedRebuild(t *testing.T, c *cluster.Cluster, flags ...string) string {
 	c.Await("every node to be read", func() error {
-		if found, _ := c.Admin.ReadMirror(t.Context()); found.Unread != nil {
+		if found, _ := c.Admin.Recovery().ReadMirror(t.Context()); found.Unread != nil {
 			return fmt.Errorf("%v are not", found.Unread)
 		}
 		return nil
@@ -158,7 +158,7 @@ func TestARecoveryAfterARebuildAtFormat6ThatItsSurvivorMissed(t *testing.T) {
 			if !nodesDown {
 				c.StartNodes(storage...)
 				c.Await("the nodes to tell of the rebuild", func() error {
-					order, err := c.Admin.NextRecovery(t.Context())
+					order, err := c.Admin.Recovery().NextRecovery(t.Context())
 					if err == nil && order.Number <= used.Recovery() {
 						err = fmt.Errorf("the next recovery would have the number %d", order.Number)
 					}

@@ -81,8 +81,8 @@ func TestARecoveryBringsBackNoPublicAccess(t *testing.T) {
 func TestAnInterruptedRecoveryLeavesTheAccountsClosed(t *testing.T) {
 	c, readAnonymously, refused := withdrawAndForget(t)
 	ctx := t.Context()
-	order := must.Get(c.Admin.NextRecovery(ctx))
-	must.Succeed(t, c.Admin.AllowRecovery(ctx, c.Coordinators.Members, order))
+	order := must.Get(c.Admin.Recovery().NextRecovery(ctx))
+	must.Succeed(t, c.Admin.Recovery().AllowRecovery(ctx, c.Coordinators.Members, order))
 	c.AwaitStatus("the accounts to be closed, with every range served", func(s *admin.Status) bool {
 		if causedBy("seal-waiting")(s) {
 			_, _ = stream.ForceSeals.Call(ctx, c.Admin.Leader, nil)
@@ -121,14 +121,14 @@ func TestRebuildsThatLoseNothingCloseNoAccount(t *testing.T) {
 		c.JSON(nil, "range", "split", c.Status().Ranges[0].ID, "--at", fmt.Sprint(c.Account, "/", folded)) // The mirror then has changes.
 		c.Wipe(c.IDs(admin.Coordinator)...)
 		c.StartNodes(c.IDs(admin.Coordinator)...)
-		found := must.Get(c.Admin.ReadMirror(ctx))
+		found := must.Get(c.Admin.Recovery().ReadMirror(ctx))
 		if folded {
 			var ops []coordinator.Op
 			must.Succeed(t, found.State.Replay(func(op coordinator.Op) error { ops = append(ops, op); return nil }))
 			ops = slices.DeleteFunc(coordinator.Net(ops), func(op coordinator.Op) bool { return op.Value == nil })
 			found.State = coordinator.State{Sequence: found.State.Last(), Chunks: [][]byte{coordinator.EncodeOps(ops)}}
 		}
-		must.Get(c.Admin.Rebuild(ctx, found, account.AsBefore))
+		must.Get(c.Admin.Recovery().Rebuild(ctx, found, account.AsBefore))
 		must.Get(c.ClientsVia(c.IDs(admin.Frontend)[0], cluster.QuickRetries).Blobs.CreateContainer(ctx, fmt.Sprint("folded-", folded), nil))
 	}
 	var sealed struct{ Access string }

@@ -26,20 +26,28 @@ type outcome struct {
 
 	generators int
 	sick       []string      // One line for each such generator.
-	all, sound *bench.Report // The second leaves out the sick generators, and is nil if all were.
+	robbed     int           // So many of those had their processors stolen.
+	all, sound *bench.Report // The second leaves out the robbed generators, and is nil if all were.
 
 	usage         [][]usage // Of each machine that has nodes.
 	metrics       []series  // Of each node.
 	traces        map[string][]traffic.Record
+	stages        map[string]stageProfile
 	stalled, lost []string
 	events        []rangelog.Event
 
 	checks, hotChecks *chaos.Report
 	repair            *repair
+
+	steps map[string][]stepRecord // By the name of the step.
 }
 
 func judge(_ context.Context, s *settings) error {
-	records, references, err := s.gather()
+	cluster, err := admin.Load(s.dir)
+	if err != nil {
+		return err
+	}
+	records, references, steps, err := s.gather(cluster)
 	if err != nil {
 		return err
 	}
@@ -47,7 +55,9 @@ func judge(_ context.Context, s *settings) error {
 	if err != nil {
 		return err
 	}
+	o.steps = steps
 	o.print(os.Stdout)
+	o.printMachineTime(os.Stdout, s, records, storageHosts(cluster), len(cluster.With(admin.Extent)))
 	if err := errors.Join(o.verdict().err(), o.draw(filepath.Join(s.outDir, fmt.Sprintf("run-%d.svg", s.seed)))); err != nil {
 		return err
 	}
@@ -55,14 +65,13 @@ func judge(_ context.Context, s *settings) error {
 	return nil
 }
 
-// gather reads every machine's record, and each generator's report on the reference program, which is nil if it left none.
-func (s *settings) gather() (records []record, references []*bench.Report, err error) {
+// gather reads every machine's records, and each generator's report on the reference program, which is nil if it left none.
+func (s *settings) gather(cluster *admin.Cluster) (records []record, references []*bench.Report, steps map[string][]stepRecord, err error) {
 	var clients clientHosts
-	cluster, err := admin.Load(s.dir)
-	if err := errors.Join(err, readJSON(filepath.Join(s.dir, clientsFile), &clients)); err != nil {
-		return nil, nil, err
+	if err := readJSON(filepath.Join(s.dir, clientsFile), &clients); err != nil {
+		return nil, nil, nil, err
 	}
-	paths := map[string]string{}
+	paths, steps := map[string]string{}, map[string][]stepRecord{}
 	err = filepath.WalkDir(s.outDir, func(path string, _ fs.DirEntry, err error) error {
 		paths[filepath.Base(path)] = path
 		return err
@@ -75,6 +84,13 @@ func (s *settings) gather() (records []record, references []*bench.Report, err e
 			r.Errors = []string{"it left no record"}
 		}
 		records = append(records, r)
+		for _, name := range []string{"hardware", "reference", "fill"} {
+			if path, found := paths[host+stepSuffix(name)]; found {
+				var step stepRecord
+				err = errors.Join(err, readJSON(path, &step))
+				steps[name] = append(steps[name], step)
+			}
+		}
 	}
 	references = make([]*bench.Report, len(clients.Generators))
 	for i, host := range clients.Generators {
@@ -82,11 +98,14 @@ func (s *settings) gather() (records []record, references []*bench.Report, err e
 			err = errors.Join(err, readJSON(path, &references[i]))
 		}
 	}
-	return records, references, err
+	return records, references, steps, err
 }
 
 func combine(t timetable, records []record, references []*bench.Report) (o outcome, err error) {
-	o = outcome{timetable: t, referenceP99: referenceP99(references), traces: map[string][]traffic.Record{}}
+	o = outcome{timetable: t, referenceP99: referenceP99(references), traces: map[string][]traffic.Record{}, stages: map[string]stageProfile{}}
+	for _, p := range t.phases() {
+		o.stages[p.name] = stageProfile{}
+	}
 	for _, r := range records {
 		for _, text := range r.Errors {
 			o.errors = append(o.errors, r.Host+": "+text)
@@ -98,6 +117,11 @@ func combine(t timetable, records []record, references []*bench.Report) (o outco
 			o.usage = append(o.usage, r.Usage)
 		}
 		o.metrics = slices.AppendSeq(o.metrics, maps.Values(r.Metrics))
+		for phase, sum := range o.stages {
+			for number, b := range r.Stages[phase] {
+				sum.add(number, b)
+			}
+		}
 		for phase, traces := range r.Traces {
 			o.traces[phase] = append(o.traces[phase], traces...)
 		}
@@ -118,6 +142,9 @@ func (o *outcome) mergeLoads(records []record) (err error) {
 		all = append(all, r.Load)
 		if sickness := o.sickness(r.Load.Stages[0], o.referenceP99); sickness != "" {
 			o.sick = append(o.sick, fmt.Sprintf("the generator %s was sick: %s", r.Host, sickness))
+		}
+		if o.wasRobbed(r.Load.Stages[0]) {
+			o.robbed++
 		} else {
 			sound = append(sound, r.Load)
 		}

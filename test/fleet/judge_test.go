@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"strake/internal/host"
 	"strake/internal/tools/bench"
 	"strake/internal/tools/chaos"
 	"strake/test/must"
@@ -104,6 +105,10 @@ func TestVerdicts(t *testing.T) {
 
 		"stolen processors": {func(r *given) { steal(r.load(0), 4, 5, 0.01) }, "", `g0 was sick: in the phase "calm"`},
 		"late for a second": {func(r *given) { r.load(2).Seconds[25].Vitals.Late = bench.Histogram{ms8 + 1: 1000} }, "", `g2 was sick: in the phase "lost rack"`},
+		"made late by a stall": {func(r *given) {
+			r.load(2).Seconds[25].Vitals.Late = bench.Histogram{ms8 + 1: 1000}
+			r.load(2).Seconds[25].Rest[0][over5s] = 1
+		}, "waited for 5112 ms", "g2 was sick"},
 		"a sick generator's delays": {func(r *given) {
 			steal(r.load(0), 0, 40, 0.57)
 			slowSecond(r.load(0), 3, over5s)
@@ -152,6 +157,27 @@ func TestTheLeastFitGeneratorsAreSpare(t *testing.T) {
 	}
 }
 
+func TestAMachineIsRankedByItsWorstSpell(t *testing.T) {
+	calm, robbed := []int64{0}, []int64{50} // Of each second's 100 ticks.
+	for name, tc := range map[string]struct {
+		stolen []int64
+		want   float64
+	}{
+		"no readings":        {nil, 0},
+		"less than a spell":  {[]int64{10, 30}, 0.2},
+		"a spell at the end": {slices.Concat(slices.Repeat(calm, 60), slices.Repeat(robbed, spellSeconds)), 0.5},
+		"a fifth of a spell": {slices.Concat(slices.Repeat(calm, 30), slices.Repeat(robbed, spellSeconds/5), slices.Repeat(calm, 30)), 0.1},
+	} {
+		seconds := []usage{{}}
+		for i, stolen := range tc.stolen {
+			seconds = append(seconds, usage{Ticks: seconds[i].Ticks.Add(host.Ticks{Busy: 100 - stolen, Stolen: stolen})})
+		}
+		if got := worstSpell(seconds); got != tc.want {
+			t.Errorf("%s: got %v, want %v", name, got, tc.want)
+		}
+	}
+}
+
 func TestARollCallGivesAllOneAnswer(t *testing.T) {
 	for name, tc := range map[string]struct {
 		expected []string
@@ -172,6 +198,14 @@ func TestARollCallGivesAllOneAnswer(t *testing.T) {
 	}
 }
 
+func TestARollCallIsForOneStepOfOneRun(t *testing.T) {
+	for p, want := range map[presence]bool{{Step: "play", Seed: 1}: true, {Step: "play", Seed: 2}: false, {Step: "fill", Seed: 1}: false} {
+		if got := p.isAt(&settings{step: "play", seed: 1}); got != want {
+			t.Errorf("%+v: got %t", p, got)
+		}
+	}
+}
+
 func TestAMissedScrapeKeepsTheValues(t *testing.T) {
 	s := series{}
 	for i, text := range []string{"# a 1\na 10\n", "", "a 18\nb{x=\"y z\"} 4e+00\nc_bucket{le=\"1\"} 1\n"} {
@@ -182,9 +216,23 @@ func TestAMissedScrapeKeepsTheValues(t *testing.T) {
 	}
 }
 
-func TestSegmentsAreFoundByName(t *testing.T) {
-	if got := segmentsSent("Ip: A OutSegs\nIp: 1 2\nTcp: InSegs OutSegs RetransSegs\nTcp: 5 77 3\nUdp: A B\nUdp: 8 9\n"); got != 77 {
-		t.Errorf("got %d", got)
+func TestTheSlowestHundredthIsCutOutOfItsBands(t *testing.T) {
+	p := stageProfile{}
+	p.add(bandOf(2), band{995, map[string]float64{"log": 995 * 2}})
+	p.add(bandOf(100), band{5, map[string]float64{"credit": 5 * 100}})
+	if got := fmt.Sprintf("%.1f %.1f", p.mean(0.45, 0.55).Millis["log"], p.mean(0.99, 1).Millis["credit"]); got != "2.0 50.0" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestARepairersTimeCountsFromTheRepairsStart(t *testing.T) {
+	r := repairers([]record{
+		{Host: "slow", Metrics: map[string]series{"a": {repairedBytes: {0, 9e6, 9e6, 10e6, 11e6, 11e6}}, "b": {repairedBytes: {0, 0, 1e6, 1e6}}}},
+		{Host: "earlier", Metrics: map[string]series{"c": {repairedBytes: {0, 5e6, 5e6}}}},
+		{Host: "quick", Metrics: map[string]series{"d": {repairedBytes: {0, 0, 7e6, 7e6}}}},
+	}, scrapeInterval)
+	if want := (race{{host: "quick", ended: scrapeInterval, megabytes: 7}, {host: "slow", ended: 3 * scrapeInterval, megabytes: 3}}); !slices.Equal(r, want) {
+		t.Errorf("got %v", r)
 	}
 }
 

@@ -35,7 +35,7 @@ func (m *machine) load(shard, shards int) bench.Options {
 		clients = int(min(uint64(clients), uint64(files.Cur)/2))
 	}
 	return bench.Options{
-		Seed: m.seed, Shard: shard, Shards: shards, Rates: []int{m.rate}, Clients: clients, AttemptTimeout: m.attemptTimeout,
+		Seed: m.seed, Shard: shard, Shards: shards, Rates: []int{m.rate}, Clients: clients, Connections: min(clients*9/10, 2*m.rate/shards), AttemptTimeout: m.attemptTimeout,
 		Progress: os.Stderr, Ramp: m.ramp, Warmup: m.warmup, Duration: m.duration,
 	}
 }
@@ -80,7 +80,9 @@ func (m *machine) split(ctx context.Context, o bench.Options, ranges int) error 
 	return m.runOnce(ctx, bench.Create, o)
 }
 
-func (m *machine) fill(ctx context.Context) error { return m.runOnce(ctx, bench.Prepare, m.fillLoad()) }
+func (m *machine) fill(ctx context.Context) error {
+	return m.measureTogether(ctx, func(*stepRecord) error { return m.runOnce(ctx, bench.Prepare, m.fillLoad()) })
+}
 
 func (m *machine) runOnce(ctx context.Context, act func(context.Context, bench.Options) (*bench.Generator, error), o bench.Options) error {
 	if err := o.AimAt(m.client); err != nil {

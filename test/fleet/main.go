@@ -17,6 +17,7 @@ import (
 
 // settings are the flags. Every step and every machine takes the same ones, but for host.
 type settings struct {
+	step                    string
 	binary, hostsFile, host string
 	frontends               string
 	dir, dataDir, outDir    string
@@ -36,6 +37,7 @@ type step struct {
 
 var steps = []step{
 	{"init", "on one machine: write -dir from -hosts, to be copied to every machine", initialize},
+	{"hardware", "measure how quickly each storage machine sends and writes, and write that to -out", onMachine((*machine).measureHardware)},
 	{"reference", "offer the same rate to a program with only the same hops and syncs, and write its latency to -out", onMachine((*machine).runReference)},
 	{"start", "start the nodes, found the cluster, and wait until all are up", onMachine((*machine).startNodes)},
 	{"split-blobs", "create a container, and spread its ranges over the servers", onMachine((*machine).splitBlobs)},
@@ -59,8 +61,8 @@ func (s *settings) declare(f *flag.FlagSet) {
 	f.IntVar(&s.rate, "rate", 150_000, "requests a second, from all generators together")
 	f.IntVar(&s.depots, "depots", 12_000, "how many depots")
 	f.IntVar(&s.owners, "owners", 0, "how many servers the depots' ranges begin on (default one for each 2,000 requests a second)")
-	f.IntVar(&s.spares, "spares", 0, "how many generators offer no load to the cluster; they are those that did worst in the step reference")
-	f.IntVar(&s.port, "port", 15000, "the first of three ports, for the reference program and the roll calls")
+	f.IntVar(&s.spares, "spares", 0, "how many generators offer no load to the cluster; they are those that did worst in the steps reference and fill")
+	f.IntVar(&s.port, "port", 15000, "the first of three ports, for the reference program, the step hardware and the roll calls")
 	f.IntVar(&s.fillMiB, "fill", 2560, "the MiB of blobs for each storage node")
 	f.DurationVar(&s.attemptTimeout, "attempt-timeout", 2*time.Second, "when a generator tries another front-end")
 	s.timetable.declare(f)
@@ -82,6 +84,7 @@ func run(ctx context.Context, args []string) error {
 	if i < 0 || f.NArg() != 1 {
 		return fmt.Errorf("%q is not one step; -help lists them", f.Args())
 	}
+	s.step = steps[i].name
 	return steps[i].run(ctx, &s)
 }
 

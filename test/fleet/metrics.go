@@ -82,6 +82,20 @@ func (m *machine) onAdminPorts(nodes []admin.Node, act func(n admin.Node, get fu
 	return all.Wait()
 }
 
+// scrape adds one reading of each running node's metrics.
+func (m *machine) scrape(number int, into map[string]series) {
+	nodes := m.started()
+	for _, n := range nodes {
+		if into[n.ID] == nil {
+			into[n.ID] = series{}
+		}
+	}
+	_ = m.onAdminPorts(nodes, func(n admin.Node, get func(string, time.Duration) []byte) error { // Without certificates the step itself fails.
+		into[n.ID].add(number, string(get("/metrics", scrapeInterval)))
+		return nil
+	})
+}
+
 func (m *machine) sampleMetrics(ctx context.Context, r *record) error {
 	r.Metrics = map[string]series{}
 	for _, n := range m.nodes {

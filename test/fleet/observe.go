@@ -3,15 +3,10 @@ package main
 import (
 	"context"
 	"net"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"strake/internal/admin"
-	"strake/internal/host"
-	"strake/internal/tools/bench"
 	"strake/internal/traffic"
 	"strake/internal/wait"
 )
@@ -23,50 +18,15 @@ const (
 
 	// traceLingers is how long the front-ends are watched after the load, for its last requests.
 	traceLingers = 2 * time.Second
+
+	// One front-end in so many has all its requests traced, which shows the stages of the typical one too.
+	sampledFrontends = 5
+	samplePause      = 100 * time.Millisecond
 )
 
-// usage is what a machine has consumed so far.
-type usage struct {
-	bench.Usage            // By its nodes.
-	Ticks       host.Ticks // By all that runs there.
-	Packets     int64      // The TCP segments that it has sent.
-}
-
-func (m *machine) sampleUsage(ctx context.Context, r *record) error {
-	var pidFiles []string
-	for _, n := range m.nodes {
-		pidFiles = append(pidFiles, m.pidFile(n))
-	}
-	ofNodes := bench.LocalUsage(pidFiles)
-	for at := time.Duration(0); at <= m.duration && len(m.nodes) > 0; at += time.Second {
-		if err := m.sleepUntil(ctx, at); err != nil {
-			return err
-		}
-		counters, _ := os.ReadFile("/proc/net/snmp") // Without it, no packets are counted.
-		r.Usage = append(r.Usage, usage{ofNodes(), host.ReadTicks(), segmentsSent(string(counters))})
-	}
-	return nil
-}
-
-// segmentsSent reads /proc/net/snmp, where a line of names is followed by a line of values.
-func segmentsSent(counters string) (sent int64) {
-	column := -1
-	for line := range strings.Lines(counters) {
-		switch fields := strings.Fields(line); {
-		case !strings.HasPrefix(line, "Tcp:"):
-		case column < 0:
-			column = slices.Index(fields, "OutSegs")
-		case column < len(fields):
-			sent, _ = strconv.ParseInt(fields[column], 10, 64)
-		}
-	}
-	return sent
-}
-
-// trace keeps the slowest requests of each phase at this machine's front-ends, but for the checkers', many of which have long work to do.
-// One that has been stopped does not answer, which is no error.
-func (m *machine) trace(ctx context.Context, r *record) error {
-	frontends := where(m.nodes, func(n admin.Node) bool { return n.Has(admin.Frontend) })
+// watch gives this machine's front-ends' requests, with their phases, but for the checkers', many of which have long work to do.
+// A front-end that has been stopped does not answer, which is no error.
+func (m *machine) watch(ctx context.Context, frontends []admin.Node, slowerThan, pause time.Duration, note func(phase string, traced traffic.Record)) error {
 	if len(frontends) == 0 {
 		return nil
 	}
@@ -75,19 +35,43 @@ func (m *machine) trace(ctx context.Context, r *record) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, m.time(m.duration+traceLingers))
 	defer cancel()
-	poll := admin.NewFrontends(m.client.Endpoint, m.client.Cluster.Nodes, frontends).Watch(traffic.Filter{SlowerThan: traceOver})
+	poll := admin.NewFrontends(m.client.Endpoint, m.client.Cluster.Nodes, frontends).Watch(traffic.Filter{SlowerThan: slowerThan})
 	checker, _ := net.LookupHost(m.hosts.Checker) // Without it, theirs are kept too.
-	r.Traces = map[string][]traffic.Record{}
-	for range wait.Beats(ctx, tracePause) {
+	phases := m.phases()
+	for range wait.Beats(ctx, pause) {
 		records, _ := poll(ctx)
 		for _, traced := range records {
 			at := traced.Time.Time().Sub(m.time(0))
-			i := slices.IndexFunc(m.phases(), func(p phase) bool { return p.has(at) })
+			i := slices.IndexFunc(phases, func(p phase) bool { return p.has(at) })
 			if i >= 0 && (slices.Contains(m.hosts.Generators, m.hosts.Checker) || !slices.Contains(checker, traced.Client)) {
-				name := m.phases()[i].name
-				r.Traces[name] = traffic.Slowest(append(r.Traces[name], traced), maxTraces)
+				note(phases[i].name, traced)
 			}
 		}
 	}
 	return nil
+}
+
+// trace keeps the slowest requests of each phase.
+func (m *machine) trace(ctx context.Context, r *record) error {
+	r.Traces = map[string][]traffic.Record{}
+	return m.watch(ctx, where(m.nodes, func(n admin.Node) bool { return n.Has(admin.Frontend) }), traceOver, tracePause, func(phase string, traced traffic.Record) {
+		r.Traces[phase] = traffic.Slowest(append(r.Traces[phase], traced), maxTraces)
+	})
+}
+
+// sampleStages adds up the stages of all requests at some of the front-ends.
+func (m *machine) sampleStages(ctx context.Context, r *record) error {
+	var sampled []admin.Node
+	for i, n := range m.client.Cluster.With(admin.Frontend) {
+		if i%sampledFrontends == 0 && hostOf(n) == m.host {
+			sampled = append(sampled, n)
+		}
+	}
+	r.Stages = map[string]stageProfile{}
+	for _, p := range m.phases() {
+		r.Stages[p.name] = stageProfile{}
+	}
+	return m.watch(ctx, sampled, 0, samplePause, func(phase string, traced traffic.Record) {
+		r.Stages[phase].add(bandOf(traced.Millis), band{1, traced.StageMillis})
+	})
 }

@@ -27,6 +27,7 @@ type record struct {
 	Usage         []usage                     // At each second of the timed part, if the machine has nodes.
 	Metrics       map[string]series           // By node.
 	Traces        map[string][]traffic.Record // By the name of the phase.
+	Stages        map[string]stageProfile     // The same.
 	Stalled, Lost []string
 	Events        []rangelog.Event
 
@@ -55,7 +56,7 @@ func (m *machine) play(ctx context.Context) error {
 		return unready
 	}
 	r := &record{Host: m.host, Phases: fmt.Sprint(m.phases())}
-	parts := []part{generate, check, m.watchRepair, m.stall, m.lose, m.sampleUsage, m.sampleMetrics, m.trace, m.profile}
+	parts := []part{generate, check, m.watchRepair, m.stall, m.lose, m.sampleUsage, m.sampleMetrics, m.trace, m.sampleStages, m.profile}
 	errs := make([]error, len(parts))
 	var playing sync.WaitGroup
 	for i, part := range parts {

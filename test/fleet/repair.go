@@ -21,6 +21,8 @@ const (
 	// Repair waits for nodes that may come back. Until it has begun, a few extents are short and are mended for other reasons.
 	repairWaits, repairBegunBy = 15 * time.Second, 30 * time.Second
 	unrepairedShare            = 0.98
+
+	repairedBytes = `strake_extent_file_written_bytes_total{class="repair"}`
 )
 
 // repair is how the lost rack's replicas were replaced. Its times count from the loss.
@@ -97,7 +99,7 @@ func (r *repair) String() string {
 func (o outcome) printRepairPace(w io.Writer) {
 	var bytes, seconds float64
 	for _, s := range o.metrics {
-		running, written := s["strake_extent_running_copies"], s[`strake_extent_file_written_bytes_total{class="repair"}`]
+		running, written := s["strake_extent_running_copies"], s[repairedBytes]
 		for i := int(o.loseAt/scrapeInterval) + 1; i < min(len(running), len(written)); i++ {
 			if running[i-1] > 0 && running[i] > 0 {
 				bytes, seconds = bytes+written[i]-written[i-1], seconds+scrapeInterval.Seconds()

@@ -25,11 +25,13 @@ func (o outcome) shown() *bench.Report { return cmp.Or(o.sound, o.all) }
 
 func (o outcome) print(w io.Writer) {
 	fmt.Fprintf(w, "The reference program's p99 was %.1f ms. Of %d generators, %d were sick.\n", o.referenceP99, o.generators, len(o.sick))
-	if o.sound != nil && len(o.sick) > 0 {
-		fmt.Fprintln(w, "The latencies leave those out.")
+	if o.sound != nil && o.robbed > 0 {
+		o.printLatencies(w, o.all)
+		fmt.Fprintf(w, "\nThat is of all generators. The latencies below leave out the %d whose processors were stolen.\n", o.robbed)
 	}
 	o.shown().WriteText(w)
-	o.printLatencies(w)
+	o.printLatencies(w, o.shown())
+	o.printStages(w)
 	o.printCosts(w)
 	o.printCounts(w)
 	o.printAims(w)
@@ -45,8 +47,8 @@ func (o outcome) print(w io.Writer) {
 	printChecks(w, "among the hot depot's keys", o.hotChecks)
 }
 
-func (o outcome) printLatencies(w io.Writer) {
-	table, stage := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), o.shown().Stages[0]
+func (o outcome) printLatencies(w io.Writer, load *bench.Report) {
+	table, stage := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), load.Stages[0]
 	fmt.Fprintln(table, "\nFROM\tPHASE\tP50 MS\tP99\tP99.9\tWORST SECOND\tHOT P99\tREST P99\tGAP\tBEGUN LATE\tIN FLIGHT\tHELD\tRANGE MAP")
 	for _, p := range o.phases() {
 		s, v := stage.Between(p.seconds()), stage.Vitals(p.seconds())
@@ -58,7 +60,6 @@ func (o outcome) printLatencies(w io.Writer) {
 
 // printCosts divides by the requests of all generators, since the cluster served the sick ones too.
 func (o outcome) printCosts(w io.Writer) {
-	const tick = 10 * time.Millisecond
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "\nPHASE\tNODES' US A REQUEST\tMACHINES' US\tPACKETS\tRESIDENT GIB\tMACHINES OVER %.0f%% STOLEN\n", 100*maxStolen)
 	for _, p := range o.phases() {
@@ -68,7 +69,7 @@ func (o outcome) printCosts(w io.Writer) {
 		for _, u := range o.usage {
 			ticks := u[to].Ticks.Since(u[from].Ticks)
 			nodes, machines = nodes+u[to].CPU-u[from].CPU, machines+time.Duration(ticks.Busy)*tick
-			packets, resident = packets+u[to].Packets-u[from].Packets, resident+u[to].ResidentBytes
+			packets, resident = packets+u[to].sent()[1]-u[from].sent()[1], resident+u[to].ResidentBytes
 			if ticks.StolenShare() > maxStolen {
 				stolen++
 			}

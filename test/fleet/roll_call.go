@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,25 +25,20 @@ const (
 
 // presence is what a machine says at a roll call.
 type presence struct {
-	Host      string
-	Ready     bool    // It is at the second roll call of the step.
-	Unfitness float64 // Of a generator.
+	Host, Step string
+	Seed       uint64
+	Ready      bool    // It is at the second roll call of the step.
+	Unfitness  float64 // Of a generator.
 }
+
+// isAt tells one step's roll call from that of the step before, or of the same step in the run before.
+// The checker holds those until it has finished them, and would name a start that has passed.
+func (p presence) isAt(s *settings) bool { return p.Step == s.step && p.Seed == s.seed }
 
 // roll is what all machines are told.
 type roll struct {
 	Present map[string]float64 // With their unfitness.
 	Start   time.Time
-}
-
-// fittest returns so many of the hosts that are present, in the order given.
-func (r roll) fittest(hosts []string, count int) ([]string, error) {
-	ranked := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { _, present := r.Present[host]; return !present })
-	if len(ranked) < count {
-		return nil, fmt.Errorf("only %d generators are present, and %d are needed", len(ranked), count)
-	}
-	slices.SortStableFunc(ranked, func(a, b string) int { return cmp.Compare(r.Present[a], r.Present[b]) })
-	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !slices.Contains(ranked[:count], host) }), nil
 }
 
 // rollCall gives every machine the same answer, once all that it expects are present or its patience has run out.
@@ -103,7 +97,7 @@ func (m *machine) holdRollCalls(ctx context.Context) error {
 			go func() {
 				defer conn.Close()
 				var p presence
-				if json.NewDecoder(conn).Decode(&p) == nil {
+				if json.NewDecoder(conn).Decode(&p) == nil && p.isAt(m.settings) { // One that is a step ahead asks again.
 					_ = json.NewEncoder(conn).Encode(calls[p.Ready].attend(p)) // The machine asks again.
 				}
 			}()
@@ -115,6 +109,7 @@ func (m *machine) holdRollCalls(ctx context.Context) error {
 func (m *machine) answerRollCall(ctx context.Context, p presence) (r roll, err error) {
 	ctx, cancel := context.WithTimeout(ctx, arrivalPatience+readyPatience)
 	defer cancel()
+	p.Host, p.Step, p.Seed = m.host, m.step, m.seed
 	for {
 		var conn net.Conn
 		if conn, err = new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(m.hosts.Checker, m.rollCallPort())); err == nil {
@@ -137,12 +132,12 @@ func (m *machine) agreeOnStart(ctx context.Context, unfitness float64, prepare f
 			return err
 		}
 	}
-	arrived, err := m.answerRollCall(ctx, presence{Host: m.host, Unfitness: unfitness})
+	arrived, err := m.answerRollCall(ctx, presence{Unfitness: unfitness})
 	if err != nil {
 		return fmt.Errorf("the checker held no roll call: %w", err)
 	}
 	unprepared := prepare(arrived)
-	ready, err := m.answerRollCall(ctx, presence{Host: m.host, Ready: true})
+	ready, err := m.answerRollCall(ctx, presence{Ready: true})
 	if m.start = ready.Start; err == nil && time.Since(m.start) > maxLateStart {
 		err = fmt.Errorf("this machine was ready %v after the start", time.Since(m.start))
 	}

@@ -80,6 +80,11 @@ func (t timetable) sickness(load *bench.Stage, referenceP99 float64) string {
 	return ""
 }
 
+// wasRobbed is the only excuse for what a generator measured. One that was merely late may have been made so by a stall of the cluster.
+func (t timetable) wasRobbed(load *bench.Stage) bool {
+	return slices.ContainsFunc(t.phases(), func(p phase) bool { return load.Vitals(p.seconds()).Stolen > maxStolen })
+}
+
 func (o outcome) verdict() verdict {
 	v := verdict{slices.Clone(o.errors), slices.Clone(o.sick)}
 	if o.referenceP99 == 0 {
@@ -112,7 +117,7 @@ func (o outcome) verdict() verdict {
 
 // judgeLoad takes what the sound generators measured.
 func (o outcome) judgeLoad(v *verdict, stage *bench.Stage) {
-	offered := float64(stage.Offered) * float64(o.generators-len(o.sick)) / float64(o.generators)
+	offered := float64(stage.Offered) * float64(o.generators-o.robbed) / float64(o.generators)
 	v.require(stage.Failed == 0, "%d requests failed: %q", stage.Failed, stage.Examples)
 	v.require(stage.Summary.Rate >= minCompleted*offered, "only %.0f requests a second were completed, of %.0f", stage.Summary.Rate, offered)
 	v.require(stage.Summary.Gap <= float64(maxGap.Milliseconds()), "a generator's small request waited for %.0f ms", stage.Summary.Gap)

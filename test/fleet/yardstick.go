@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/admin"
 	"strake/internal/tools/bench"
 	"strake/test/fleet/reference"
 )
@@ -32,11 +30,7 @@ func (m *machine) runReference(ctx context.Context) error {
 	if err := m.timetable.check(); err != nil {
 		return err
 	}
-	var hosts []string
-	for _, n := range m.client.Cluster.With(admin.Extent) {
-		hosts = append(hosts, hostOf(n))
-	}
-	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
+	hosts := storageHosts(m.client.Cluster)
 	serving, stop := context.WithCancel(ctx)
 	var parts errgroup.Group
 	parts.Go(func() error { return m.serveReference(serving, hosts) })
@@ -94,8 +88,11 @@ func (m *machine) loadReference(ctx context.Context, hosts []string) error {
 		}
 		return err
 	})
-	if err != nil || generate == nil {
+	if err != nil {
 		return err
+	}
+	if generate == nil {
+		return m.writeStep(stepRecord{Host: m.host, Usage: m.sampleSeconds(ctx, m.time(0), int(m.referenceFor/time.Second)+1)})
 	}
 	var r record
 	if err := generate(ctx, &r); err != nil {
@@ -107,14 +104,3 @@ func (m *machine) loadReference(ctx context.Context, hosts []string) error {
 }
 
 func (m *machine) referenceFile() string { return filepath.Join(m.outDir, m.host+referenceSuffix) }
-
-// unfitness says how near this machine came to being sick as a generator for the reference program.
-func (m *machine) unfitness() float64 {
-	var report bench.Report
-	if readJSON(m.referenceFile(), &report) != nil {
-		return math.MaxFloat32
-	}
-	stage := report.Stages[0]
-	v := stage.Vitals(0, len(stage.Seconds))
-	return v.Stolen/maxStolen + v.LateMs()/max(maxLateShare*stage.Summary.All.P99, 1)
-}

@@ -3,6 +3,7 @@ package harddisks
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -246,6 +247,30 @@ func TestAnAccountWithoutAQuotaMayHoldFarMoreThanTheSSDsHaveRoomFor(t *testing.T
 		}
 		time.Sleep(time.Minute)
 		c.put("without one")
+	})
+}
+
+func TestAnAccountWithoutAQuotaCannotFillTheSSDsWithRows(t *testing.T) {
+	with(t, options, func(t *testing.T, c cluster) {
+		ctx := t.Context()
+		must.Get(must.Get(c.Admin.Accounts(ctx)).Create(ctx, "another"))
+		const rows, rowBytes = 1000, 60_000
+		must.Get(c.Clients().Tables.CreateTable(ctx, "rows", nil))
+		for i := range rows {
+			must.Get(c.Clients().Tables.NewClient("rows").AddEntity(ctx, fmt.Appendf(nil, `{"PartitionKey":"p","RowKey":"%d","Scan@odata.type":"Edm.Binary","Scan":"%s"}`,
+				i, base64.StdEncoding.EncodeToString(content(fmt.Sprint(i))[:rowBytes])), nil))
+		}
+		time.Sleep(2 * time.Minute)
+		for capacity := int64(300 << 20); must.Get(c.Admin.Status(ctx)).Space.FreeCapacityBytes > rows*rowBytes/10; capacity -= 2 << 20 {
+			for _, id := range c.IDs(admin.Extent) {
+				c.Disk(id).SetCapacity(capacity)
+			}
+			time.Sleep(3 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		if _, err := c.blob("more").UploadBuffer(ctx, nil, nil); err == nil || must.Get(c.Admin.Status(ctx)).Space.FreeCapacityBytes == 0 {
+			t.Errorf("the account was not stopped before the SSDs were full: a write got %v", err)
+		}
 	})
 }
 

@@ -184,5 +184,5 @@ func (*process) Overloaded() func() bool               { return func() bool { re
 func (*process) OpenExitPort(string) int               { return 0 }
 func (*process) SchedulingDelay() func() time.Duration { return func() time.Duration { return 0 } }
 func (*process) Stolen() func() float64                { return func() float64 { return 0 } }
-func (*process) LinkUse(string, int64) func() float64  { return nil }
+func (*process) LinkTraffic(string) func() int64       { return nil }
 func (*process) IdleProcessors() func() float64        { return func() float64 { return 1 } }

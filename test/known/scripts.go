@@ -20,6 +20,5 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 // Scripts lists those of all the open bugs that have no test in Go.
 var Scripts = []Script{
 	{Path: "calls/full-disk-stops-leaderless-writes.py", Long: true},
-	{Path: "calls/narrow-owner-stays.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 }

@@ -5,6 +5,7 @@ It needs Linux, root, iproute2, openssl, and helm, kubectl, etcd, kube-apiserver
 kube-scheduler on PATH. See world.py for what is real. The logs are kept if it fails.
 """
 import base64, glob, hashlib, hmac, http.client, json, os, random, secrets, shutil, socket, ssl, subprocess, sys, tempfile, time, urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
 from world import NAMESPACE, World, in_background, until
@@ -38,10 +39,15 @@ def publish_secrets(verb, *flags):
     run("kubectl", verb, "-f", "-", input=run(STRAKE, "kubernetes", "secrets", "--dir", WORK + "/secrets", "--namespace", NAMESPACE, *flags))
 
 
-def strake(*args):
-    done = world.running("strake-operator")[0].execute("/strake", *args, "--dir", "/data", "--json")
+def strake(*args, dir="/data"):
+    done = world.running("strake-operator")[0].execute("/strake", *args, "--dir", dir, "--json")
     assert done.returncode == 0 and not done.stderr, f"{args}: {done.stdout[:2000]} {done.stderr}"
-    return json.loads(done.stdout)
+    return json.loads(done.stdout or "null")
+
+
+def empty_volumes(pattern):
+    for path in glob.glob(f"{WORK}/volumes/{pattern}/*"):
+        shutil.rmtree(path) if os.path.isdir(path) else os.remove(path)
 
 
 VALUES = {"apply": {"file": "[[accounts]]\nname = 'depots'\nkeys = ['file:depots.key']\ncontainers = [{name = 'scans'}]\n", "secrets": ["depots"]}}
@@ -58,7 +64,7 @@ class Clients:
 
     def __init__(self):
         self.trust, self.written, self.failures, self.stopped = ssl.create_default_context(cafile=WORK + "/secrets/ca.pem"), [], [], False
-        self.successes = [time.monotonic()]
+        self.successes, self.service, self.container = [time.monotonic()], SERVICE, "scans"
         expiry = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3600))
         terms = dict(sp="rw", ss="b", srt="o", se=expiry, sv="2022-11-02")
         text = "\n".join(["depots", "rw", "b", "o", "", expiry, "", "", terms["sv"], "", ""])
@@ -67,11 +73,11 @@ class Clients:
             in_background(self.work)
 
     def call(self, method, name, body=None):
-        address, connection = random.choice(world.ready_addresses), http.client.HTTPConnection(SERVICE)
+        address, connection = random.choice(world.ready_addresses), http.client.HTTPConnection(self.service)
         try:
-            connection.sock = self.trust.wrap_socket(socket.create_connection((address, 10000), timeout=15), server_hostname=SERVICE)
+            connection.sock = self.trust.wrap_socket(socket.create_connection((address, 10000), timeout=15), server_hostname=self.service)
             connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.request(method, f"/depots/scans/{name}?{self.signature}", body, {"x-ms-blob-type": "BlockBlob"} if body else {})
+            connection.request(method, f"/depots/{self.container}/{name}?{self.signature}", body, {"x-ms-blob-type": "BlockBlob"} if body else {})
             response = connection.getresponse()
             answer = response.read()
             if response.status < 300:
@@ -84,6 +90,12 @@ class Clients:
 
     def read(self, name):
         assert self.call("GET", name) in (None, (MARKER + name.encode()) * 200), f"{name} has changed"
+
+    def read_all(self):
+        self.failures.clear()
+        with ThreadPoolExecutor(8) as readers:
+            list(readers.map(self.read, self.written))
+        assert not self.failures, self.failures[:5]
 
     def work(self):
         while not self.stopped:
@@ -135,6 +147,22 @@ until("renewal", lambda: all("using a renewed certificate" in open(pod.log).read
 assert strake("encryption", "rotate")["master_key"] != first
 clients.check()
 
+step("installing a second site, and linking the account to it")
+west = run(STRAKE, "kubernetes", "secrets", "--dir", WORK + "/west", "--new", "--name", "west", "--namespace", NAMESPACE)
+run("kubectl", "create", "-f", "-", input=west)
+run("helm", "install", "west", DEPLOY + "/helm/strake", "--set", "account=west,coordinators.replicas=3",
+    "--set-json", "racks=" + json.dumps([{"name": f"r{i}", "replicas": 1} for i in range(1, 4)]), "--wait", "--wait-for-jobs")
+run("kubectl", "create", "secret", "generic", "backup-key", "--from-literal=backup.key=" + base64.b64encode(os.urandom(32)).decode())
+world.api("POST", "persistentvolumeclaims", {"metadata": {"name": "backups"}, "spec": {"accessModes": ["ReadWriteOnce"], "resources": {"requests": {"storage": "1Gi"}}}})
+VALUES["operator"] = {"volumes": {
+    "west": {"projected": {"defaultMode": 0o440, "sources": [{"configMap": {"name": "west"}}, {"secret": {"name": "west-nodes"}}, {"secret": {"name": "west-operator"}}]}},
+    "key": {"projected": {"defaultMode": 0o440, "sources": [{"secret": {"name": "backup-key"}}]}},
+    "backups": {"persistentVolumeClaim": {"claimName": "backups"}}}}
+helm("--wait", "--wait-for-jobs")
+strake("kubernetes", "describe", "/mnt/west/pods", dir="/data/west")
+strake("site", "link", "depots", "--to", "/data/west")
+clients.check()
+
 step("adding a pod to a rack, and removing it again")
 VALUES["racks"] = [{"name": f"r{i}", "replicas": 1 + (i == 1)} for i in range(1, 6)]
 helm("--wait", "--wait-for-jobs")
@@ -157,24 +185,53 @@ clients.check(may_fail=True, longest_gap=3)
 strake("status", "--wait", "2m")
 assert [pod.name for pod in world.running("strake-") if pod.restarts] == [owner.name]
 
-step("reading everything back, and searching the volumes")
+step("losing every coordinator's volume, and rebuilding")
+for pod in (old := world.running("strake-coordinator")):
+    pod.process.kill()
+    pod.process.wait()
+empty_volumes("data-strake-coordinator-*")
+run("kubectl", "delete", "pod", *[pod.name for pod in old])
+until("new coordinators", lambda: sum(pod.process is not None for pod in world.running("strake-coordinator")) == 5)
+until("their names", lambda: all(pod.address in world.names.values() for pod in world.running("strake-coordinator")))
+strake("coordinator", "rebuild")
+strake("status", "--wait", "2m")
+clients.check(may_fail=True)
+
+step("backing up, restoring a container, and failing over")
 clients.stopped = True
 time.sleep(1)
-clients.failures.clear()
-for name in clients.written:
-    clients.read(name)
-assert not clients.failures, clients.failures[:5]
+BACKUPS = "/mnt/backups/place", "--key-file", "/mnt/key/backup.key"
+strake("backup", "create", "--to", *BACKUPS)
+strake("backup", "restore", "--from", *BACKUPS, "--account", "depots", "--container", "scans", "--as", "restored")
+clients.read_all()
+strake("site", "failover", "depots", "--to", "/data/west")
+helm("--wait", "--wait-for-jobs")  # Its job applies the file to what is now a secondary.
+world.release, clients.service = "west", f"west.{NAMESPACE}.svc.cluster.local"
+clients.trust.load_verify_locations(WORK + "/west/ca.pem")
+until("the other Service", lambda: len(world.ready_addresses) == 3)
+clients.read_all()
+clients.container = "restored"
+clients.read_all()
+strake("site", "failover", "depots", "--to", "/data", dir="/data/west")
+world.release = "strake"
+
+step("searching the volumes")
 strake("verify")
-for path in filter(os.path.isfile, glob.glob(WORK + "/volumes/data-*/**", recursive=True)):
+for path in filter(os.path.isfile, glob.glob(WORK + "/volumes/data-*/**", recursive=True) + glob.glob(WORK + "/volumes/backups/**", recursive=True)):
     with open(path, "rb") as file:
         content = file.read()
-    assert not any(secret in content for secret in (MARKER, KEY.encode(), base64.b64decode(KEY), former.strip().encode(), b"PRIVATE KEY")), path
+    assert not any(secret in content for secret in (MARKER, KEY.encode(), base64.b64decode(KEY), b"PRIVATE KEY")), path
+master_keys = [form for key in open(WORK + "/secrets/master.key", "rb").read().split() for form in (key, base64.b64decode(key))]
+for path in filter(os.path.isfile, glob.glob(WORK + "/volumes/**", recursive=True)):  # The operator's too.
+    with open(path, "rb") as file:
+        content = file.read()
+    assert not any(key in content for key in master_keys), path
 
 step("emptying every node's volume, and installing again")
-run("helm", "uninstall", "strake", "--wait")
+run("helm", "uninstall", "strake", "west", "--wait")
+del VALUES["operator"]
 until("end of the pods", lambda: not world.api("GET", "pods")["items"])
-for path in glob.glob(WORK + "/volumes/data-*/*"):
-    shutil.rmtree(path) if os.path.isdir(path) else os.remove(path)
+empty_volumes("data-*")
 helm()
 job = until("end of the job", lambda: [pod for pod in world.running("strake-set-up") if pod.phase in ("Failed", "Succeeded")])[0]
 assert job.phase == "Failed" and "has been founded already" in open(job.log).read() and not world.ready_addresses

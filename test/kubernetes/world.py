@@ -36,6 +36,7 @@ class World:
     def __init__(self, work, strake):
         self.work, self.strake, self.token = work, strake, secrets.token_hex()
         self.pods, self.names, self.ready_addresses = {}, {}, []
+        self.release = "strake"  # The one whose Service has the ready addresses.
         self.dns_lag, self.dns_answers, self.numbers = 0, True, itertools.count(2)
         with open(work + "/resolv.conf", "w") as file:
             file.write(f"nameserver {GATEWAY}\noptions ndots:5\n")
@@ -134,7 +135,8 @@ class World:
                 if "hostname" in endpoint:
                     names[f"{endpoint['hostname']}.{service}.{NAMESPACE}.svc.cluster.local"] = endpoint["addresses"][0]
                 if any(port["name"] == "blob" for port in group["ports"]):
-                    ready.append(endpoint["addresses"][0])
+                    names[f"{service}.{NAMESPACE}.svc.cluster.local"] = endpoint["addresses"][0]  # Nothing balances the Service's own address.
+                    ready += endpoint["addresses"][:1] if service == self.release else []
         self.ready_addresses = ready
         threading.Timer(self.dns_lag, setattr, (self, "names", names)).start()
 
@@ -149,19 +151,23 @@ class Pod:
         self.net, self.address = f"net{number}", f"10.67.{1 + number // 200}.{1 + number % 200}"
         self.root, self.log = f"{world.work}/pods/{self.net}", f"{world.work}/{self.name}.log"
         self.deleted, self.ready, self.phase, self.process, self.restarts = threading.Event(), False, "Pending", None, 0
-        self.user, self.files = self.spec["securityContext"]["runAsUser"], None
+        self.user, self.files = self.spec["securityContext"]["runAsUser"], {}
 
     def project(self):
-        """Writes the projected volume as the kubelet does, behind a link that changes in one step. It reports whether its sources exist."""
-        volume, files = next(v for v in self.spec["volumes"] if "projected" in v), {}
+        """Reports whether the sources of every projected volume exist."""
+        return all(self.project_one(volume) for volume in self.spec["volumes"] if "projected" in volume)
+
+    def project_one(self, volume):
+        """Writes it as the kubelet does, behind a link that changes in one step."""
+        files = {}
         for source in volume["projected"]["sources"]:
             (kind, reference), = source.items()
             found = self.world.api("GET", f"{kind.lower()}s/{reference['name']}")
             if found["code"] == 404:
                 return False
             files.update({name: base64.b64decode(text) if kind == "secret" else text.encode() for name, text in found["data"].items()})
-        if files != self.files:
-            self.files, top, version = files, f"{self.root}/{volume['name']}", f"..{time.monotonic_ns()}"
+        if files != self.files.get(volume["name"]):
+            self.files[volume["name"]], top, version = files, f"{self.root}/{volume['name']}", f"..{time.monotonic_ns()}"
             os.makedirs(f"{top}/{version}")
             for name, content in files.items():
                 with open(os.open(f"{top}/{version}/{name}", os.O_CREAT | os.O_WRONLY, volume["projected"]["defaultMode"]), "wb") as file:

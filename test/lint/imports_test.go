@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/admission"},
 	{"internal/accesslog", "internal/traffic", "internal/loop", "internal/host"},
 	{"internal/experiment"},
-	{"internal/wait", "internal/names", "internal/prefetch", "internal/invariant", "internal/clock", "internal/retry", "internal/limits", "internal/format", "internal/base", "internal/trace"},
+	{"internal/wait", "internal/names", "internal/prefetch", "internal/flatmap", "internal/invariant", "internal/clock", "internal/retry", "internal/limits", "internal/format", "internal/base", "internal/trace"},
 }
 
 func TestImportsPointDown(t *testing.T) {

@@ -18,10 +18,12 @@ import (
 var retired = map[string]string{
 	`acquaintances?`:         "node record",
 	`ailments?`:              "failover reason",
+	`barren`:                 "known-empty interval",
 	`census(es)?`:            "node list, or liveness scan",
 	`chores?`:                "pending command",
 	`climate`:                "cluster conditions",
 	`convoys?`:               "batch",
+	`deput(y|ies)`:           "fallback",
 	`detours?`:               "forwarding route",
 	`doubtful`:               "unconfirmed",
 	`duty|duties`:            "administrative state",
@@ -45,6 +47,7 @@ var retired = map[string]string{
 	`unexplained`:            "orphaned",
 	`upkeep`:                 "maintenance",
 	`vouch(es|ed|ers?|ing)?`: "confirm",
+	`wardens?`:               "quota enforcer",
 	`(un)?witness(es|ed)?`:   "clock peer, observer or counterexample",
 }
 

@@ -40,7 +40,20 @@ func TestASlowRequestIsBlamedOnItsCause(t *testing.T) {
 		"network": func(c *harness.Cluster, frontend, owner string) {
 			slowLinks(c, func(from, to string) bool { return from == frontend && to == owner })
 		},
-		"retry": func(c *harness.Cluster, _, owner string) { c.Kill(owner) },
+		// The news of the death is delayed, or the failover would take no longer than the write that follows it.
+		"retry": func(c *harness.Cluster, _, owner string) {
+			coordinators := map[string]bool{}
+			for _, n := range c.With(admin.Coordinator) {
+				coordinators[n.Addr] = true
+			}
+			c.Network.SetLatency(func(_, to string) time.Duration {
+				if coordinators[to] {
+					return delay
+				}
+				return time.Millisecond / 2
+			})
+			c.Kill(owner)
+		},
 		"owner": func(c *harness.Cluster, _, owner string) { c.Isolate(owner) },
 	} {
 		t.Run(stage, func(t *testing.T) {

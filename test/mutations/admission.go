@@ -5,9 +5,9 @@ var admissionMutations = []mutation{
 	{13, "a server takes any number of requests",
 		one("partition/scheduler/scheduler.go", "pool.TryAcquire(t.work)\n\tif err != nil {", "pool.TryAcquire(t.work)\n\tif err != nil && t.work.Cost > maxPoolBytes {")},
 	{13, "work is served in order of arrival", []edit{
-		{"admission/queue.go", "tenant: work.Tenant, number", "number"},
-		{"admission/queue.go", "number: work.Group}", "}"},
-		{"admission/queue.go", "number: work.Flow}", "}"},
+		{"admission/queue.go", "maphash.String(tenantSeed, work.Tenant)", "maphash.String(tenantSeed, \"\")"},
+		{"admission/queue.go", "n, work.Group,", "n, 0,"},
+		{"admission/queue.go", "n, work.Flow,", "n, 0,"},
 	}},
 	{13, "a router sends whatever its window",
 		one("partition/credit/window.go", "return used == 0 ||", "return used >= 0 ||")},

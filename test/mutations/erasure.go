@@ -30,7 +30,7 @@ var erasureMutations = []mutation{
 	{10, "an adopted fragment need not have the proved digest",
 		one("stream/manager/fragment_copy.go", "len(found) != 1 || found[0] != want", "len(found) != 1 || found[0].Length != want.Length")},
 	{10, "a duplicate counts for a fragment that is missing", []edit{
-		{"stream/manager/fragment_reconcile.go", "rc.fragments.offer(e, index, n)", "rc.fragments.replace(e, max(0*index, e.coding.health().worst), n); delete(n.unwanted, id); rc.assessor.assess(e)"},
+		{"stream/manager/fragment_reconcile.go", "rc.fragments.offer(e, index, n)", "rc.fragments.replace(e, max(0*index, e.coding.health().worst), n, false); delete(n.unwanted, id); rc.assessor.assess(e)"},
 	}},
 	{10, "decoded bytes become a replica unchecked", []edit{
 		inManager,

@@ -3,7 +3,7 @@ package main
 // frontendMutations break front-ends.
 var frontendMutations = []mutation{
 	{13, "a loop waits for a client that does not read",
-		one("frontend/httpd/conn.go", "c.caller.stay.Leave(); return false", "return false")},
+		one("frontend/httpd/conn.go", "c.caller.loopHandle.Leave(); return false", "return false")},
 
 	{13, "an idle connection is never closed",
 		one("frontend/httpd/conn.go", "c.coroutine.WakeBy(c.idleUntil)", "")},

@@ -20,6 +20,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,8 +36,11 @@ var (
 	everyCheck = flag.Bool("every-check", false, "go on to the other checks after one has noticed, which takes far longer")
 )
 
+// serverPackage has the slowest tests of any that a mutation may face as its own.
+const serverPackage = "./internal/partition/server"
+
 // verdict is what each kind of check said of one mutation. It is empty if that saw nothing wrong.
-type verdict struct{ seeds, scenarios, model, ownTests string }
+type verdict struct{ hint, seeds, scenarios, model, ownTests string }
 
 func main() {
 	flag.Parse()
@@ -48,21 +52,22 @@ func main() {
 	scenarioTurns := make(chan struct{}, max(1, *workers/8)) // A run of the scenarios takes 14 GiB.
 	var group errgroup.Group
 	group.SetLimit(*workers)
-	for i, m := range chosen {
+	for _, i := range longestFirst(chosen) {
 		group.Go(func() error {
+			m, began := chosen[i], time.Now()
 			if verdicts[i], failures[i] = m.try(scenarioTurns); failures[i] == nil && verdicts[i] == (verdict{}) {
 				failures[i] = fmt.Errorf("nothing noticed")
 			}
-			fmt.Fprintf(os.Stderr, "tried: %s: %s\n", m.what, cmp.Or(verdicts[i].ownTests, verdicts[i].model, verdicts[i].scenarios, verdicts[i].seeds, "NOT NOTICED"))
+			fmt.Fprintf(os.Stderr, "tried in %.0f s: %s: %s\n", time.Since(began).Seconds(), m.what, cmp.Or(verdicts[i].hint, verdicts[i].ownTests, verdicts[i].model, verdicts[i].scenarios, verdicts[i].seeds, "NOT NOTICED"))
 			return failures[i]
 		})
 	}
 	failed := group.Wait() != nil
 
-	fmt.Printf("| rule | broken so that | random runs, of %d | scenarios and model | the package's own tests |\n| --- | --- | --- | --- | --- |\n", *seeds)
+	fmt.Printf("| rule | broken so that | random runs, of %d | scenarios and model | the hinted test, or the package's own tests |\n| --- | --- | --- | --- | --- |\n", *seeds)
 	for i, m := range chosen {
 		v := verdicts[i]
-		fmt.Printf("| %d | %s | %s | %s | %s |\n", m.rule, m.what, v.seeds, strings.Trim(v.scenarios+"; "+v.model, "; "), v.ownTests)
+		fmt.Printf("| %d | %s | %s | %s | %s |\n", m.rule, m.what, v.seeds, strings.Trim(v.scenarios+"; "+v.model, "; "), cmp.Or(v.hint, v.ownTests))
 	}
 	for i, m := range chosen {
 		if failures[i] != nil {
@@ -72,6 +77,22 @@ func main() {
 	if failed {
 		os.Exit(1)
 	}
+}
+
+// longestFirst returns the order in which to try mutations, so that no long one is left to run alone at the end.
+func longestFirst(chosen []mutation) []int {
+	var longest, long, short []int
+	for i, m := range chosen {
+		switch {
+		case m.hint() != "":
+			short = append(short, i)
+		case slices.Contains(m.ownTests(), serverPackage):
+			longest = append(longest, i)
+		default:
+			long = append(long, i)
+		}
+	}
+	return slices.Concat(longest, long, short)
 }
 
 func (m mutation) try(scenarioTurns chan struct{}) (v verdict, err error) {
@@ -84,7 +105,11 @@ func (m mutation) try(scenarioTurns chan struct{}) (v verdict, err error) {
 	if err != nil {
 		return v, err
 	}
-	if output, err := exec.Command("go", "build", "-overlay", overlay, "./internal/...").CombinedOutput(); err != nil {
+	build := []string{"build", "-overlay", overlay}
+	for _, e := range m.edits {
+		build = append(build, "./internal/"+path.Dir(e.file))
+	}
+	if output, err := exec.Command("go", build...).CombinedOutput(); err != nil {
 		return v, fmt.Errorf("it does not build: %s", output)
 	}
 	settled := func() bool { return v != (verdict{}) && !*everyCheck }
@@ -99,6 +124,18 @@ func (m mutation) try(scenarioTurns chan struct{}) (v verdict, err error) {
 		return string(output)
 	}
 	// The quickest checks come first.
+	if hint := m.hint(); hint != "" && !*everyCheck {
+		packages, err := packagesWith(hint)
+		if err != nil {
+			return v, err
+		}
+		if len(packages) > 0 {
+			v.hint = failedTests(test(append(packages, "-run=^"+hint+"$")...))
+		}
+		if !settled() {
+			fmt.Fprintf(os.Stderr, "hints.txt is out of date: %s: %s\n", m.what, hint)
+		}
+	}
 	v.ownTests = failedTests(test(m.ownTests()...))
 	if path.Base(m.edits[0].file) == "sealrule.go" && failedTests(test("./test/model", "-run=Promises")) != "" {
 		v.model = "the model"
@@ -118,8 +155,11 @@ func (m mutation) ownTests() []string {
 	if own[0] == "./internal/stream/extent" { // What a replica promises its writer is tested where there is a writer.
 		own = append(own, "./internal/stream/client")
 	}
-	if server := "./internal/partition/server"; strings.HasPrefix(own[0], server+"/") { // A range's parts are tested in a range.
-		own = append(own, server)
+	if m.edits[0].file == "stream/client/stored.go" { // Only a backup reads so.
+		own = append(own, "./test/backup/virtual")
+	}
+	if strings.HasPrefix(own[0], serverPackage+"/") { // A range's parts are tested in a range.
+		own = append(own, serverPackage)
 	}
 	if m.rule == 12 { // Revocation spans the object commands and the front-end, and is tested where they meet.
 		own = append(own, "./internal/frontend", "./internal/frontend/auth")

@@ -23,6 +23,7 @@ var mutations = slices.Concat(
 	siteMutations,
 	streamManagerMutations,
 	erasureMutations,
+	encryptionMutations,
 	mirrorMutations,
 	routerMutations,
 	partitionManagerMutations,

@@ -8,10 +8,12 @@ var objectMutations = []mutation{
 	}},
 
 	{12, "a rise of a minimum version spares the name that it is for",
-		one("partition/server/spared.go", "max(forAll, s[sparedKey{guard.Scope, string(resource)}])", "forAll")},
+		one("partition/server/guards/spared.go", "max(forAll, s[sparedKey{guard.Scope, string(resource)}])", "forAll")},
 
+	{12, "a request is checked against the minimum versions only once",
+		one("partition/server/guards/guards.go", "passed.changes == changes &&", "passed.changes != 0 &&")},
 	{12, "a write is spared by the name of its first key alone",
-		one("partition/server/commit.go", "checkFor(&j.request, e.spansKeys)", "checkFor(&j.request, false)")},
+		one("partition/server/commit.go", "Check(&j.request, e.spansKeys,", "Check(&j.request, false,")},
 
 	{19, "a container's retention is confirmed before it is in force",
 		one("object/catalog/place.go", " || !bytes.Equal(current.Policy, p.Policy)", "")},
@@ -59,7 +61,7 @@ var objectMutations = []mutation{
 		one("object/account/row_rules.go", "now.Add(offset), ", "now.Add(0*offset), ")},
 
 	{12, "a stalled leader deletes rows by a rule that has been removed",
-		one("object/account/row_rules.go", "s.known.Version < place.Settings", "false")},
+		one("object/lifecycle/lifecycle.go", "s.known.Version < place.Settings", "false")},
 
 	{11, "an immutability policy ends by the calendar alone",
 		one("object/blob/immutability.go", "TicksOf(tx.RunTime()) < m.ends || ", "")},

@@ -9,10 +9,10 @@ var outboxMutations = []mutation{
 		one("partition/server/commit_checkpoint.go", "next.Outbox = p.outbox.InTables()", "")},
 
 	{8, "a merge keeps the outbox of only one half",
-		one("partition/server/formats.go", "append(merged.Outbox, part.Outbox...)", "part.Outbox")},
+		one("partition/server/records/records.go", "append(merged.Outbox, part.Outbox...)", "part.Outbox")},
 
 	{8, "a replay does not notice outbox entries",
-		one("partition/server/formats.go", " touchesOutbox: true,", "")},
+		one("partition/server/records/records.go", " TouchesOutbox: true,", "")},
 
 	{16, "the pump deletes entries that were not delivered",
 		one("partition/server/outbox/pump.go", "p.remove(batch.entries[:delivered])", "p.remove(batch.entries)")},

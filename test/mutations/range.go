@@ -6,7 +6,7 @@ var rangeMutations = []mutation{
 		one("partition/server/server.go", "r != nil && r.assignment == assignment", "r != nil")},
 
 	{3, "reads see what is not durable",
-		one("partition/server/tx.go", "t.r.tree.Durable(", "t.r.tree.Latest(")},
+		one("partition/server/tx.go", "t.r.Tree.Durable(", "t.r.Tree.Latest(")},
 	{3, "a refusal does not wait for what it saw",
 		one("partition/server/commit.go", "if e.seen <= p.durable {", "if true {")},
 	{3, "a refused write is answered with no confirmation",
@@ -19,7 +19,7 @@ var rangeMutations = []mutation{
 	{6, "an attempt that was disowned may still be applied",
 		one("partition/server/commit.go", " || p.attempts.Withdrawn(j.attempt.ID)", "")},
 	{6, "a checkpoint does not say which attempts it forgets",
-		one("partition/server/formats.go", "merged.Attempts.Join(part.Attempts)", "attempts.Horizon{}")},
+		one("partition/server/records/records.go", "merged.Attempts.Join(part.Attempts)", "attempts.Horizon{}")},
 	{6, "a write is said to be applied before it is durable",
 		one("partition/server/resolve.go", "ok && finding.Sequence <= p.durable", "ok")},
 
@@ -42,7 +42,7 @@ var rangeMutations = []mutation{
 		one("partition/server/open.go", "!wait.For(ctx, r.server.clock.Checked)", "false && !wait.For(ctx, r.server.clock.Checked)")},
 
 	{12, "a new owner forgets the minimum versions",
-		one("partition/server/formats.go", "range part.MinVersions {", "range map[string]uint64(nil) {")},
+		one("partition/server/records/records.go", "range part.MinVersions {", "range map[string]uint64(nil) {")},
 
 	{14, "an owner does not look at a write's deadline as it logs it",
 		one("partition/server/commit.go", "j.expiredAt(p.readClock()) || ", "")},

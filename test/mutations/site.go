@@ -6,14 +6,14 @@ var siteMutations = []mutation{
 		one("object/site/apply.go", "i.Stamp() <= last || ", "")},
 
 	{6, "the secondary applies a repeat whose mark has gone",
-		one("object/site/apply.go", " || !a.notSynced.Passes(a.tx)", "")},
+		one("object/site/apply.go", " || i.Stamp() < syncedBelow.Get(a.tx.MinVersions(), a.link)", "")},
 
 	{2, "a promoted site applies the old primary's changes", []edit{
-		{"object/site/apply.go", "standing.Term != term || standing.Role != partition.Secondary", "standing.Term == 0"},
-		{"object/site/apply.go", "args.Uint() < tx.Standing(account).Guard(account).Version", "false"},
+		{"object/site/apply.go", "siteRole.Term != term || siteRole.Role != partition.Secondary", "siteRole.Term == 0"},
+		{"object/site/apply.go", "args.Uint() < tx.SiteRole(account).Version()", "false"},
 	}},
 	{2, "a range applies changes of a term that it has not reached",
-		one("object/site/apply.go", "standing.Term != term || standing.Role != partition.Secondary", "standing.Term == 0")},
+		one("object/site/apply.go", "siteRole.Term != term || siteRole.Role != partition.Secondary", "siteRole.Term == 0")},
 
 	{11, "the secondary applies changes from its own future",
 		one("object/site/apply.go", "i.Stamp() > a.latest", "false")},

@@ -150,7 +150,7 @@ func TestApplyNamesTheLineOfAMistakeAndChangesNothing(t *testing.T) {
 		depots + "colour = 'red' #":                                                     "unknown setting",
 		depots + "quota = 'a #":                                                         "literal string",
 		depots + "quota = 5 #":                                                          "integer",
-		depots + "versioning = 'yes' #":                                                 "string",
+		depots + "versioning = 'yes' #":                                                 "takes no string",
 		depots + "quota = '500' #":                                                      "needs a unit",
 		depots + "keep_blobs = '3m' #":                                                  "minutes or months",
 		depots + "keep_blobs = '2y' #":                                                  "at most 365d",
@@ -171,6 +171,8 @@ func TestApplyNamesTheLineOfAMistakeAndChangesNothing(t *testing.T) {
 		depots + "[[accounts.grants]]\nholder = 'staff/x'\nrole = 'Owner' #":            "not a role",
 		depots + "[[accounts.subscriptions]] #\nname = 'abc'\nfrom = 'scans'":           "a queue, or else a webhook",
 		depots + "[[accounts.subscriptions]]\nname='abc'\nfrom='scans'\nqueue='none' #": "no queue",
+		"[[issuers]]\nname = 'Staff' #\nurl = 'https://other.example.com'":              "lower-case",
+		"[[issuers]]\nname = 'other'\nurl = 'other.example.com' #":                      "not a URL",
 		"[[issuers]] #\nname = 'staff'\nurl = 'https://other.example.com'":              "exists already",
 	} {
 		text = sound + text
@@ -180,6 +182,7 @@ func TestApplyNamesTheLineOfAMistakeAndChangesNothing(t *testing.T) {
 			t.Errorf("%q gives %v; want %s and %q", text, err, line, want)
 		}
 	}
+	wantRefusal(t, d.c, "declares no account", "apply", d.write("accounts.toml", ""))
 	if d.version() != before {
 		t.Error("a file with a mistake has changed the accounts")
 	}

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -186,6 +187,44 @@ func TestANodeStartsWithoutADataDirectoryThatHangs(t *testing.T) {
 	c.AwaitVerified()
 }
 
+func TestANodeThatKnowsNoFoundingStartsWithoutAFaultyDisk(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	hang := func(label string) error { return syscall.Mkfifo(label, 0o600) } // Opening it hangs until it has a writer.
+	fail := func(label string) error { return os.Mkdir(label, 0o700) }
+	reinstalled, _ := c.Node("an1")
+	editDisks(t, reinstalled, "../sound", "../faulty")
+	awaitHealthy(c)
+	ledger := cluster.NewLedger(c)
+	ledger.Record()
+	c.Kill(reinstalled.ID)
+	must.Succeed(t, errors.Join(os.RemoveAll(reinstalled.DataDir), os.Remove(filepath.Join(c.Dir, reinstalled.ID, node.KnownFile))))
+
+	cases := []struct {
+		node  admin.Node
+		dir   string
+		spoil func(label string) error
+	}{{reinstalled, "../faulty", hang}, {addNode(c, "d"), "../faulty", hang}, {addNode(c, "e"), "../faulty", fail}, {addNode(c, "f"), ".", hang}}
+	c.Reload()
+	for _, tc := range cases {
+		editDisks(t, tc.node, "../sound", tc.dir)
+		label := filepath.Join(tc.node.DataDir, tc.dir, "label.json")
+		must.Succeed(t, errors.Join(os.MkdirAll(filepath.Dir(label), 0o700), os.RemoveAll(label), tc.spoil(label)))
+		c.StartNodes(tc.node.ID)
+	}
+	for _, tc := range cases {
+		c.AwaitStatus(tc.node.ID+" to run on its sound disk", func(s *admin.Status) bool {
+			failed := map[bool]int{}
+			for _, d := range s.Node(tc.node.ID).Disks {
+				failed[d.Failure != ""]++
+			}
+			return s.Node(tc.node.ID).State == admin.Up && failed[true] == 1 && failed[false] == 1
+		})
+	}
+	ledger.Record()
+	ledger.Check(t)
+}
+
 func TestANodeWhoseLabelHangsHearsOfEveryRemovalAndTakesANewDisk(t *testing.T) {
 	t.Parallel()
 	c := start(t, "a", "b", "c")
@@ -216,6 +255,15 @@ func TestACoordinatorWhoseLabelHangsIsNotListedAsDown(t *testing.T) {
 	c := start(t, "a", "b", "c")
 	n, _ := c.Node("c3")
 	label := filepath.Join(n.DataDir, "label.json")
+	// A follower does this in the next probe of its disk. If that hung too, the list would rightly blame the whole disk.
+	c.Await("the coordinator to record the founding", func() error {
+		var stored struct{ Founding string }
+		must.Succeed(t, json.Unmarshal([]byte(readFile(t, label)), &stored))
+		if stored.Founding == "0" {
+			return errors.New("its label has none")
+		}
+		return nil
+	})
 	must.Succeed(t, syscall.Mkfifo(label+".hung", 0o600)) // Opening it hangs until it has a writer.
 	must.Succeed(t, os.Rename(label+".hung", label))
 	c.JSON(nil, "node", "remove", addNode(c, "d").ID)

@@ -22,6 +22,13 @@ func TestTheBenchmarkDeletesWhatItAddsAndChecksEveryAnswer(t *testing.T) {
 	if stage := report.Stages[0]; stage.Completed == 0 || stage.PayloadBytes == 0 || stage.Failed+stage.Wrong > 0 {
 		t.Errorf("%d completed, with %d bytes; %d failed and %d were wrong: %v", stage.Completed, stage.PayloadBytes, stage.Failed, stage.Wrong, stage.Examples)
 	}
+	for _, repeat := range []string{"0", "1"} {
+		c.JSON(&report, "bench", "depots", "--depots", "10", "--backlog", "10", "--document-bytes", "4096", "--seed", "1", "--history", "30000", "--repeat", repeat,
+			"--clients", "8", "--cpus", "1", "--warmup", "0s", "--duration", "1s")
+		if stage := report.Stages[0]; stage.Completed == 0 || stage.Failed+stage.Wrong > 0 {
+			t.Errorf("on older rows, run %s completed %d; %d failed and %d were wrong: %v", repeat, stage.Completed, stage.Failed, stage.Wrong, stage.Examples)
+		}
+	}
 	if _, err := c.Run("bench", "rows", "--switch", "cost-2us"); !strings.Contains(fmt.Sprint(err), "-tags experiments") {
 		t.Errorf("with a switch and a normal build, got %v", err)
 	}

@@ -13,8 +13,11 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"strake/internal/admin"
+	"strake/internal/local"
+	"strake/internal/node"
 	"strake/test/cluster"
 	"strake/test/must"
 )
@@ -154,6 +157,18 @@ func TestUpRefusesATakenPort(t *testing.T) {
 	defer listener.Close()
 	_, err = cluster.Run(t, "up", "--dir", t.TempDir(), "--port", strconv.Itoa(port))
 	wantOneLine(t, err, strconv.Itoa(port+1))
+}
+
+// The kernel takes a killed node's lock on its pid file before it closes its sockets.
+func TestUpWaitsForAPortThatAKilledNodeStillHas(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 3})
+	c.KillAll()
+	config := must.Get(node.ReadConfig(filepath.Join(c.Dir, c.Nodes[0].ID, local.ConfigFile)))
+	node.AwaitPorts(config)
+	listener := must.Get(net.Listen("tcp", config.Network.Addr(config.Network.AdminPort)))
+	time.AfterFunc(time.Second, func() { listener.Close() })
+	c.Up()
 }
 
 func TestConfigWithATypo(t *testing.T) {

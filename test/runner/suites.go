@@ -80,7 +80,7 @@ func (p goPackage) startsClusters() bool { return p.imports("strake/test/cluster
 // lane says where a package's tests run.
 func (p goPackage) lane() lane {
 	switch p.path {
-	case "test/faults":
+	case "test/faults", "test/upgrade":
 		return timed
 	case "test/slow":
 		return timedAlone

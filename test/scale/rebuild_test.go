@@ -63,7 +63,7 @@ func (f *fleet) rebuild(edit func(coordinator.State) coordinator.State) stream.C
 	found.State = edit(found.State)
 	began = began.Add(time.Since(editing))
 	f.rebuilds++
-	_, err := f.Admin.Rebuild(t.Context(), found, account.AsBefore)
+	_, err := f.Admin.Recovery().Rebuild(t.Context(), found, account.AsBefore)
 	f.must(err)
 	endHush()
 	t.Logf("%v: a coordinator leads", time.Since(began))

@@ -63,39 +63,18 @@ func TestRangesThatHavePiledUpOnOneNodeAreServedInTime(t *testing.T) {
 
 // Rows of this size hold a probe up for longer than a sound node may take.
 func TestASoundOwnerWhoseLinkOneKeyFillsIsNotCalledLimping(t *testing.T) {
-	known.Bug(t, "busy-owner-limps", fillALinkWithOneKey(t, 0))
-}
-
-func TestASoundOwnerThatKnowsItsLinksRateIsNotCalledLimping(t *testing.T) {
-	if symptom := fillALinkWithOneKey(t, narrowLink); symptom != nil {
-		t.Error(symptom)
-	}
-}
-
-func fillALinkWithOneKey(t *testing.T, statedRate int64) (symptom error) {
 	simulate(t, shape{Racks: 5, NodesPerRack: 1, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
 		c.narrowLinks(narrowLink)
-		for _, n := range c.nodes {
-			n.linkRate.Store(statedRate)
-		}
 		time.Sleep(3 * time.Second)
 		first := c.ranges()[0]
 		(&flood{clients: 64, keys: 1, bytes: 60_000}).run(c, 15*time.Second)
 		if c.failovers(first.ID) > 0 || c.departures(first.ID) > 2 {
 			c.Error("the range was failed over, or passed round")
 		}
-		hasOwned := map[string]bool{first.Owner.ID: true}
 		for _, event := range c.leaders.ranges.Load().Status().Events {
-			for _, r := range event.To {
-				hasOwned[r.Owner.ID] = true
-			}
 			if event.Kind == partition.EventServerFailSlow {
-				symptom = fmt.Errorf("%s is called limping: %s", event.Server, event.Reason)
-				if !hasOwned[event.Server] {
-					c.Errorf("though it has not owned the range, %v", symptom)
-				}
+				c.Errorf("%s is called limping: %s", event.Server, event.Reason)
 			}
 		}
 	})
-	return symptom
 }

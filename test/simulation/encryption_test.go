@@ -73,7 +73,7 @@ func (c *cluster) checkRewrite() {
 // checkDisksForPlaintext looks for the start of what each of the latest writes has put in its row and in its blob.
 // A cluster that began without encryption shows that the search finds them.
 func (c *cluster) checkDisksForPlaintext() {
-	const markerBytes, latest = 16, 8
+	const markerBytes, latest = 16, 64
 	c.history.mu.Lock()
 	writes := len(c.history.writes)
 	c.history.mu.Unlock()

@@ -13,7 +13,7 @@ import (
 	"strake/internal/wait"
 )
 
-// The limits that docs/guarantees.md states.
+// The limits that docs/reference/late-writes.md states.
 const (
 	maxLife     = 10 * time.Second
 	afterHangUp = time.Second // And as long again as the client had waited.

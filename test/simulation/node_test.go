@@ -13,6 +13,7 @@ import (
 	"strake/internal/disk/disktest"
 	"strake/internal/health"
 	"strake/internal/partition/server"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/rpc"
 	"strake/internal/stream/client"
 	"strake/internal/stream/extent"
@@ -26,7 +27,7 @@ var journalLimits = extent.Limits{
 }
 
 // Under the simulation's light load, servers leave even small values in the log.
-var valueLimits = server.ValueLimits{BusyBytesPerSecond: 64, HeldBytes: 8 << 20, MinValueBytes: 16, MinLogShare: 0.01}
+var valueLimits = maintenance.ValueLimits{BusyBytesPerSecond: 64, HeldBytes: 8 << 20, MinValueBytes: 16, MinLogShare: 0.01}
 
 const diskBytes = 1 << 30
 
@@ -45,20 +46,16 @@ type node struct {
 	destroyed bool
 
 	faultyEncoder atomic.Bool
-	linkRate      atomic.Int64 // What it is told that its link carries, or 0.
 }
 
-func (n *node) linkUse() func() float64 {
+func (n *node) linkTraffic() func() int64 {
 	var in, out int
 	at := time.Now()
-	return func() float64 {
+	return func() int64 {
 		earlierIn, earlierOut, seconds := in, out, time.Since(at).Seconds()
 		in, out = n.c.network.Carried(n.addr)
 		at = time.Now()
-		if rate := n.linkRate.Load(); rate > 0 && seconds > 0 {
-			return float64(max(in-earlierIn, out-earlierOut, 1)) / seconds / float64(rate)
-		}
-		return 0
+		return int64(float64(max(in-earlierIn, out-earlierOut, 0)) / max(seconds, 0.1))
 	}
 }
 
@@ -125,7 +122,7 @@ func (n *node) run(ctx context.Context, p *process, disks []extent.Disk) {
 	log, leader := n.c.log.With("node", n.addr), coordinator.NewLeader(p.endpoint, coordinatorAddrs)
 	limits, values := journalLimits, valueLimits
 	if n.c.FullJournals {
-		limits, values = extent.Limits{}, server.ValueLimits{}
+		limits, values = extent.Limits{}, maintenance.ValueLimits{}
 	}
 	background := window.New(p.endpoint)
 	extents, err := extent.Open(extent.Config{Self: n.member, Disks: disks, Endpoint: p.endpoint, Leader: leader, Window: background, Log: log, LogCacheBytes: 256 << 10, OnEncoded: n.onEncoded, Limits: limits})
@@ -135,7 +132,7 @@ func (n *node) run(ctx context.Context, p *process, disks []extent.Disk) {
 		p.stop()
 		return
 	}
-	monitor := health.NewMonitor(health.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, LinkUse: n.linkUse()})
+	monitor := health.NewMonitor(health.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, LinkTraffic: n.linkTraffic()})
 	go monitor.Run(ctx)
 	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, Health: monitor, Window: background, Log: log})
 	ranges := server.New(server.Config{

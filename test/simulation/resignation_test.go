@@ -53,9 +53,29 @@ func (c *cluster) longestStop(during func()) time.Duration {
 	return slices.Max(stops[:])
 }
 
-// interruptChange has the leader leave at some moment after a change was ordered.
-func (c *cluster) interruptChange(verb string, moment time.Duration, leave func(*cluster)) (stop time.Duration, failovers int) {
-	const commitTime = 40 * time.Millisecond
+// interruptedCommit is how long a commit takes during interruptChange.
+const interruptedCommit = 40 * time.Millisecond
+
+// changeMoment is a time after a change was ordered, or after a move's commit was submitted.
+type changeMoment struct {
+	after      time.Duration
+	fromSubmit bool
+}
+
+// momentsOf are closer together than a commit takes, and span a change from its preparation until its ranges are open.
+// A move stops only for the few milliseconds after its commit, so more are aimed at those.
+func momentsOf(verb string) (moments []changeMoment) {
+	for after := 20 * time.Millisecond; after <= 230*time.Millisecond; after += 35 * time.Millisecond {
+		moments = append(moments, changeMoment{after: after})
+	}
+	for off := -6 * time.Millisecond; verb == "move" && off <= 2*time.Millisecond; off += 2 * time.Millisecond {
+		moments = append(moments, changeMoment{interruptedCommit + off, true})
+	}
+	return moments
+}
+
+// interruptChange has the leader leave at some moment of a change.
+func (c *cluster) interruptChange(verb string, moment changeMoment, leave func(*cluster)) (stop time.Duration, failovers int) {
 	must(ask(c, partition.SetBalancing, false))
 	time.Sleep(3 * time.Second)
 	change := reshaping{verb, ledgerKey(1), ""}
@@ -64,12 +84,16 @@ func (c *cluster) interruptChange(verb string, moment time.Duration, leave func(
 		change = reshaping{verb, ledgerKey(0), c.another(0).addr}
 	}
 	time.Sleep(4 * time.Second) // Idle servers rest.
-	c.leaders.diskDelay.Store(int64(commitTime))
+	c.leaders.diskDelay.Store(int64(interruptedCommit))
 	stop = c.longestStop(func() {
 		time.Sleep(100 * time.Millisecond)
 		var ordered sync.WaitGroup
+		from, began := c.owner(0), time.Now()
 		ordered.Go(func() { _ = change.carryOut(c) }) // The operator may not hear how it ended.
-		time.Sleep(moment)
+		for moment.fromSubmit && c.owner(0) == from && time.Since(began) < maxGap {
+			time.Sleep(time.Millisecond / 4)
+		}
+		time.Sleep(moment.after)
 		leave(c)
 		ordered.Wait()
 		time.Sleep(100 * time.Millisecond)
@@ -82,9 +106,7 @@ func (c *cluster) interruptChange(verb string, moment time.Duration, leave func(
 	return stop, failovers
 }
 
-// The moments are closer together than a commit takes, and span a change from its preparation until its ranges are open.
 func TestAChangeOfLeaderStopsNoRangeForLong(t *testing.T) {
-	const firstMoment, step, lastMoment = 20 * time.Millisecond, 35 * time.Millisecond, 230 * time.Millisecond
 	for name, tc := range map[string]struct {
 		leave     func(*cluster)
 		upgrading bool
@@ -98,16 +120,15 @@ func TestAChangeOfLeaderStopsNoRangeForLong(t *testing.T) {
 			t.Run(name+"/"+verb, func(t *testing.T) {
 				t.Parallel()
 				s, all := shape{Racks: 5, NodesPerRack: 1, MemoryBytes: 64 << 20, Latency: scenarioLatency, Upgrading: tc.upgrading}, 0
-				for moment := firstMoment; moment <= lastMoment; moment += step {
+				for _, moment := range momentsOf(verb) {
 					simulate(t, s, 1, func(c *cluster) {
 						stop, failovers := c.interruptChange(verb, moment, tc.leave)
 						if all += failovers; stop > tc.maxStop {
-							c.Errorf("leaving after %v stopped a range for %v", moment, stop)
+							c.Errorf("leaving at %+v stopped a range for %v", moment, stop)
 						}
 					})
 				}
-				missedTheStop := all == 0 && tc.failsOver && verb != "move" // A move does not stop for its commit.
-				if all > 0 && !tc.failsOver || missedTheStop {
+				if all > 0 != tc.failsOver { // If a death causes none, every moment has missed the stop.
 					t.Errorf("there were %d failovers", all)
 				}
 			})

@@ -16,6 +16,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/test/must"
 )
@@ -97,8 +98,8 @@ func TestALinkThatIsOvertakenBeforeTheFreezeWipesNothing(t *testing.T) {
 		p.link()
 		must.Succeed(p, errors.Join(p.From.Unlink(ctx, p.Account), p.To.Seize(ctx, p.Account), p.To.Unlink(ctx, p.Account)))
 		p.To.Accounts.Executor = &overtaken{Executor: plain.Accounts.Executor, by: func() { // A link in the other direction begins so.
-			must.Get(p.From.Accounts.ChangeLink(ctx, p.Account, func(l *account.Link) error {
-				*l = l.Next(partition.Standing{Term: l.Standing.Term + 1, Role: partition.Frozen})
+			must.Get(p.From.Accounts.ChangeLink(ctx, p.Account, func(l *replication.Link) error {
+				*l = l.Next(partition.SiteRole{Term: l.Site.Term + 1, Role: partition.Frozen})
 				return nil
 			}))
 		}}
@@ -135,7 +136,7 @@ func TestALinkThatIsRepeatedAsTheSeedEndsLeavesNoSiteSeeding(t *testing.T) {
 		p.cut()
 		must.Succeed(p, p.Link(ctx, false))
 		p.To.Accounts.Executor = &overtaken{Executor: plain, by: func() {
-			must.Get(p.From.Accounts.ChangeLink(ctx, p.Account, func(l *account.Link) error { l.Seeding = false; return nil }))
+			must.Get(p.From.Accounts.ChangeLink(ctx, p.Account, func(l *replication.Link) error { l.Seeding = false; return nil }))
 		}}
 		must.Succeed(p, p.Link(ctx, false))
 		// The secondary now has the latest version of the account, and so ignores the primary's messages about it.

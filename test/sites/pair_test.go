@@ -55,7 +55,7 @@ func (p *pair) awaitSync() {
 	p.Helper()
 	since := time.Now().Add(50 * time.Millisecond) // The clusters' times are a round trip from the test's.
 	p.primary.Await("the Last Sync Time", func() error {
-		term := must.Get(account.Load(p.Context(), p.From.Accounts.Executor, account.Snapshot{})).LinkOf(p.Account).Standing.Term
+		term := must.Get(account.Load(p.Context(), p.From.Accounts.Executor, account.Snapshot{})).LinkOf(p.Account).Site.Term
 		if progress := must.Get(site.ReadProgress(p.Context(), p.To.Accounts.Executor, p.Account, term)); progress.LastSync.Time().Before(since) {
 			return fmt.Errorf("it is %+v", progress)
 		}

@@ -46,6 +46,7 @@ operator:
   size: 1Gi
   storageClassName: ""
   resources: {}
+  volumes: {}  # Each is mounted at /mnt/NAME, as in: {backups: {persistentVolumeClaim: {claimName: backups}}}
 
 service:
   type: ClusterIP

@@ -8,8 +8,7 @@ import (
 
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
-		"Event":        Event{},
-		"notes":        notes{},
-		"introduction": introduction{},
+		"Event": Event{},
+		"notes": notes{},
 	})
 }

@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -10,13 +9,9 @@ import (
 	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
-	"strake/internal/wire"
 )
 
-const (
-	notebookKey    = "dashboard/notebook"
-	notebookFormat = 1
-)
+const notesRecord coordinator.Record[notes] = "dashboard/notebook"
 
 // notes are what one leader leaves for the next to show. Nothing else depends on them.
 type notes struct {
@@ -32,16 +27,7 @@ type Notebook struct {
 }
 
 // Apply implements coordinator.Follower.
-func (n *Notebook) Apply(op coordinator.Op) error {
-	if op.Key != notebookKey {
-		return nil
-	}
-	n.notes = notes{}
-	if op.Value != nil && (len(op.Value) == 0 || op.Value[0] != notebookFormat || wire.Unmarshal(op.Value[1:], &n.notes) != nil) {
-		return fmt.Errorf("%s is in a format that this version does not know", op.Key)
-	}
-	return nil
-}
+func (n *Notebook) Apply(op coordinator.Op) error { return notesRecord.Apply(op, &n.notes) }
 
 func (n *Notebook) read() notes {
 	n.mu.Lock()
@@ -54,7 +40,7 @@ func (n *Notebook) write(term coordinator.Term, change func(*notes)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	change(&n.notes)
-	term.Submit(coordinator.Op{Key: notebookKey, Value: append([]byte{notebookFormat}, wire.Marshal(n.notes)...)})
+	term.Submit(notesRecord.Set(n.notes))
 }
 
 func (r *Recorder) noteBackup(ctx context.Context, backup admin.GoodBackup) (rpc.None, error) {

@@ -8,6 +8,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/admin/usage"
 	"strake/internal/coordinator"
+	"strake/internal/membership/nodes"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -41,24 +42,18 @@ func NewService(self string, client *admin.Client) *Service {
 	askOutage.Serve(client.Endpoint, func(context.Context, rpc.None) (*Event, error) { return s.outage.Load(), nil })
 	coordinator.Serve(client.Endpoint, &s.leaderState, admin.AskNotes, (*Recorder).tellNotes)
 	coordinator.Serve(client.Endpoint, &s.leaderState, admin.NoteGoodBackup, (*Recorder).noteBackup)
-	coordinator.Serve(client.Endpoint, &s.leaderState, admin.AnnounceRemoval, (*Recorder).announceRemoval)
-	coordinator.Serve(client.Endpoint, &s.leaderState, admin.WithdrawRemoval, (*Recorder).withdrawRemoval)
 	coordinator.Serve(client.Endpoint, &s.leaderState, fetchUsage, (*Recorder).fetchUsage)
 	coordinator.Serve(client.Endpoint, &s.leaderState, fetch, (*Recorder).fetch)
-	coordinator.Serve(client.Endpoint, &s.leaderState, introduce, (*Recorder).meet)
-	coordinator.Serve(client.Endpoint, &s.leaderState, askBlobHosts, (*Recorder).listBlobHosts)
-	coordinator.Serve(client.Endpoint, &s.leaderState, admin.ListNodesWithoutExtents, (*Recorder).listNodes)
 	return s
 }
 
 // Start records until the term ends. Ranges is the partition manager's status, read in this process.
-func (s *Service) Start(term coordinator.Term, nodes *NodeRecords, notebook *Notebook, ranges func() partition.ClusterStatus) *Recorder {
-	r := &Recorder{client: *s.client, turn: make(chan struct{}, 1), term: term, nodes: nodes, notebook: notebook}
+func (s *Service) Start(term coordinator.Term, registry *nodes.Registry, notebook *Notebook, ranges func() partition.ClusterStatus) *Recorder {
+	r := &Recorder{client: *s.client, turn: make(chan struct{}, 1), term: term, nodes: registry, notebook: notebook}
 	r.accounts.Store(new(usage.Accounts))
 	r.usage = usage.NewCollector(term.Context(), s.client, r.knownAccounts)
 	s.leaderState.Occupy(term, r)
 	go r.recordElection(s.self)
-	go nodes.remind(term, *s.client)
 	go func(ctx context.Context) {
 		for wait.Sleep(ctx, interval) == nil {
 			if busy(ranges().Servers) {
@@ -101,7 +96,7 @@ type Recorder struct {
 	hotKeysAt time.Time
 
 	term     coordinator.Term
-	nodes    *NodeRecords
+	nodes    *nodes.Registry
 	notebook *Notebook
 	usage    *usage.Collector
 	accounts atomic.Pointer[usage.Accounts]
@@ -125,14 +120,21 @@ func (r *Recorder) withHistory(ctx context.Context, read func(*History)) error {
 		return ctx.Err()
 	}
 	if time.Since(r.history.at) >= freshFor {
-		nodes, _ := r.nodes.list(r.term, r.client.Membership.Current())
-		r.client.Cluster = &admin.Cluster{Nodes: nodes}
+		r.client.Cluster = new(admin.Cluster)
+		others, _ := r.nodes.WithoutExtents()
+		for _, n := range others {
+			r.client.Cluster.Nodes = append(r.client.Cluster.Nodes, admin.Node{ID: n.Node.ID, Rack: n.Node.Rack, Addr: n.Node.Addr, Roles: n.Roles})
+		}
 		asked := time.Now()
 		status, err := r.client.Status(ctx)
 		if err != nil {
 			return err
 		}
-		r.nodes.recallRoles(status.Nodes)
+		for i, n := range status.Nodes {
+			if roles := r.nodes.RolesOf(n.ID); roles != nil && n.State == admin.Down { // The managers know only some of them.
+				status.Nodes[i].Roles = roles
+			}
+		}
 		r.history.Add(asked, status)
 	}
 	read(&r.history)
@@ -162,17 +164,4 @@ func (r *Recorder) recentUsage(ctx context.Context) (*usage.Usage, error) {
 func (r *Recorder) fetchUsage(ctx context.Context, _ rpc.None) ([]byte, error) {
 	recent, err := r.recentUsage(ctx)
 	return encode(recent), err
-}
-
-func (r *Recorder) meet(_ context.Context, caller introduction) (rpc.None, error) {
-	r.nodes.meet(r.term, caller)
-	return rpc.None{}, nil
-}
-
-func (r *Recorder) listNodes(context.Context, rpc.None) (nodes []rpc.Node, _ error) {
-	all, _ := r.nodes.list(r.term, r.client.Membership.Current())
-	for _, n := range all {
-		nodes = append(nodes, n.Member())
-	}
-	return nodes, nil
 }

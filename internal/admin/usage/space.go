@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/object/account"
+	"strake/internal/object/quota"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/traffic"
@@ -32,7 +33,7 @@ const (
 // space is the outcome of one weighing. It never changes.
 type space struct {
 	accounts  partition.Weights // Nil if they could not be weighed.
-	unweighed account.Unweighed
+	unweighed quota.Unweighed
 	resources partition.Weights // It has only those whose weight is complete.
 	largest   *Largest
 }
@@ -112,7 +113,7 @@ func (k *spaceKeeper) weigh(ranges []partition.RangeStatus, resources []string) 
 	var weighed space
 	began := time.Now()
 	// Without an answer the weights are nil, which says that they are not known.
-	weighed.accounts, weighed.unweighed, _ = account.Scales{Endpoint: k.client.Endpoint, Leader: k.client.Leader}.Weigh(k.term)
+	weighed.accounts, weighed.unweighed, _ = quota.Estimator{Endpoint: k.client.Endpoint, Leader: k.client.Leader}.Weigh(k.term)
 	weighed.resources = k.weighResources(ranges, resources)
 	weighed.largest = FindLargest(k.term, k.client.Endpoint, ranges, "", MaxLargest)
 	rest := min(max(minRest, restFactor*time.Since(began)), maxRest)

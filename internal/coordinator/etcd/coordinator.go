@@ -114,7 +114,7 @@ func New(config Config) (*Coordinator, error) {
 	c.untidy = c.tidyOwnDisk()
 	c.setWaiting(askingOthers)
 	c.links = links.NewMonitor(links.Config{
-		ID: config.ID, Endpoint: config.Endpoint, Membership: config.Membership, Standing: c.standing, Nodes: config.Nodes, Backlog: config.Backlog,
+		ID: config.ID, Endpoint: config.Endpoint, Membership: config.Membership, Fitness: c.fitness, Nodes: config.Nodes, Backlog: config.Backlog,
 		FrameBytes: func() int { return links.FrameBytes(c.self.Addr) },
 	})
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
@@ -204,14 +204,14 @@ func (c *Coordinator) Condition() coordinator.Condition {
 	return condition
 }
 
-func (c *Coordinator) standing() links.Standing {
+func (c *Coordinator) fitness() links.Fitness {
 	m := c.member.Load()
 	if m == nil || !m.hasLeader() {
-		return links.Standing{}
+		return links.Fitness{}
 	}
 	leading, f := c.leading() != nil, m.follower.Load()
 	able := (leading || f != nil && f.warm.Load()) && c.localTrouble(m) == ""
-	return links.Standing{Voting: true, Leading: leading, Able: able, Disk: m.prober.diskTimes()}
+	return links.Fitness{Voting: true, Leading: leading, Able: able, Disk: m.prober.diskTimes()}
 }
 
 func (c *Coordinator) leading() *term {

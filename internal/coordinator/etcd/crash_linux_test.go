@@ -96,7 +96,7 @@ func TestAMemberThatStartsOnADiskThatRefusesWritesWaitsForIt(t *testing.T) {
 	must(t, errors.Join(os.Rename(dir, dir+".aside"), os.WriteFile(dir, nil, 0o600)))
 	g.start(victim)
 	g.await("it to say why it waits", func() bool { return strings.Contains(g.runs[victim].Condition().Waiting, "not a directory") })
-	if r, err := g.runs[victim].report(t.Context(), 0); err != nil || r.Standing != absent {
+	if r, err := g.runs[victim].report(t.Context(), 0); err != nil || r.State != absent {
 		t.Errorf("it reports %+v, %v", r, err)
 	}
 	must(t, os.Remove(dir))
@@ -121,7 +121,7 @@ func TestADiskThatARebuildHasLeftBetweenTwoStatesHasNoSayUntilItIsTidied(t *test
 	if install() == nil {
 		t.Fatal("the install did not fail")
 	}
-	if r, err := c.report(ctx, 0); err != nil || r.Standing != absent && r.Term < recoveryTerms {
+	if r, err := c.report(ctx, 0); err != nil || r.State != absent && r.Term < recoveryTerms {
 		t.Errorf("it reports its old files: %+v, %v", r, err)
 	}
 	g.await("a retry to succeed", func() bool { return install() == nil })
@@ -139,7 +139,7 @@ func TestADiskThatCannotShowItsNextStateHasNoSay(t *testing.T) {
 	for i := range g.runs {
 		g.start(i)
 	}
-	if r, err := g.runs[0].report(t.Context(), 0); err != nil || r.Standing != absent {
+	if r, err := g.runs[0].report(t.Context(), 0); err != nil || r.State != absent {
 		t.Fatalf("it reports %+v, %v", r, err)
 	}
 	g.await("the others to wait for it", func() bool { return strings.Contains(g.runs[1].Condition().Waiting, "no answer from c1") })

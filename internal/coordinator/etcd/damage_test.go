@@ -100,7 +100,7 @@ func TestADatabaseThatLacksRecordsIsNotBelieved(t *testing.T) {
 	} {
 		must(t, os.WriteFile(g.database(victim), sound, 0o600))
 		hideRevisions(t, g.database(victim), hidden)
-		if r := g.runs[victim].inspect(); r.Standing != damaged {
+		if r := g.runs[victim].inspect(); r.State != damaged {
 			t.Errorf("without %s, its disk reports %+v", name, r)
 		}
 	}
@@ -122,7 +122,7 @@ func TestTheMarkerShowsALostTail(t *testing.T) {
 	g.await("it to rejoin", func() bool { return g.runs[victim].Condition().Voting })
 	g.stop(victim)
 	hideRevisions(t, g.database(victim), func(kv *mvccpb.KeyValue) bool { return kv.ModRevision >= revision })
-	if r := g.runs[victim].inspect(); r.Standing != damaged {
+	if r := g.runs[victim].inspect(); r.State != damaged {
 		t.Errorf("its disk reports %+v", r)
 	}
 }

@@ -42,25 +42,25 @@ func (p position) compare(other position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// standing is what a member has to say about its disk.
-type standing uint8
+// diskState is what a member has to say about its disk.
+type diskState uint8
 
 // The numbers are part of the wire format.
 const (
-	absent  standing = 0 // It did not answer.
-	empty   standing = 1
-	damaged standing = 2
-	stopped standing = 3 // It has a log, which may be old, and does not vote yet.
-	running standing = 4 // It votes, but knows of no leader.
-	led     standing = 5 // It votes, and knows of a leader.
+	absent  diskState = 0 // It did not answer.
+	empty   diskState = 1
+	damaged diskState = 2
+	stopped diskState = 3 // It has a log, which may be old, and does not vote yet.
+	running diskState = 4 // It votes, but knows of no leader.
+	led     diskState = 5 // It votes, and knows of a leader.
 )
 
 // report is one member's answer to a member that is rejoining.
 type report struct {
-	ID       string   `cbor:"ID"`
-	Standing standing `cbor:"Standing"`
-	Term     uint64   `cbor:"Term"` // If stopped or running.
-	End      position `cbor:"End"`  // Likewise.
+	ID    string    `cbor:"ID"`
+	State diskState `cbor:"Standing"`
+	Term  uint64    `cbor:"Term"` // If stopped or running.
+	End   position  `cbor:"End"`  // Likewise.
 
 	Incarnation uint64 `cbor:"Founding"` // Of its state, or else the one that it remembers, or 0.
 	Founded     bool   `cbor:"Founded"`  // It has seen signs of an incarnation, if not its number.
@@ -101,13 +101,13 @@ func tallyReports(reports []report, self int) tally {
 	c := tally{best: -1}
 	for i, r := range reports {
 		c.founded = c.founded || r.Founded || r.Incarnation != 0
-		switch r.Standing {
+		switch r.State {
 		case absent:
 			c.absent = append(c.absent, r.ID)
 			continue
 		case empty, damaged:
 			c.lost = append(c.lost, r.ID)
-			c.used = c.used || r.Standing == damaged
+			c.used = c.used || r.State == damaged
 			continue
 		case running:
 			c.running++
@@ -133,7 +133,7 @@ func tallyReports(reports []report, self int) tally {
 // though one may have lost its disk.
 func decide(reports []report, self int, forced uint64) decision {
 	for i, r := range reports {
-		if r.Standing == led {
+		if r.State == led {
 			return cmp.Or(refuseMixture(r, reports[self]), decision{action: follow, donor: i})
 		}
 	}
@@ -173,7 +173,7 @@ func decide(reports []report, self int, forced uint64) decision {
 	}
 	d := decision{action: adopt, donor: c.best, term: term}
 	for _, r := range reports {
-		if r.Standing == running && r.Term < term {
+		if r.State == running && r.Term < term {
 			d.action = raise // Until then it might yet help an absent leader to commit.
 		}
 	}

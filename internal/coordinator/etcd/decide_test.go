@@ -8,13 +8,13 @@ import (
 
 var (
 	gone    = report{}
-	blank   = report{Standing: empty}
-	broken  = report{Standing: damaged}
-	voter   = report{Standing: led}
-	unused  = report{Standing: running, Term: restartTerms, End: position{foundingTerm, 1}}
-	current = report{Standing: stopped, Term: 7, End: position{7, 90}}
-	lagging = report{Standing: stopped, Term: 7, End: position{7, 50}}
-	old     = report{Standing: stopped, Term: 3, End: position{3, 95}}
+	blank   = report{State: empty}
+	broken  = report{State: damaged}
+	voter   = report{State: led}
+	unused  = report{State: running, Term: restartTerms, End: position{foundingTerm, 1}}
+	current = report{State: stopped, Term: 7, End: position{7, 90}}
+	lagging = report{State: stopped, Term: 7, End: position{7, 50}}
+	old     = report{State: stopped, Term: 3, End: position{3, 95}}
 )
 
 func of(incarnation uint64, r report) report {
@@ -22,7 +22,7 @@ func of(incarnation uint64, r report) report {
 	return r
 }
 
-func runningAt(term uint64) report { return report{Standing: running, Term: term, End: current.End} }
+func runningAt(term uint64) report { return report{State: running, Term: term, End: current.End} }
 
 func TestDecide(t *testing.T) {
 	adoptFrom := func(donor int, grace time.Duration) decision {
@@ -56,7 +56,7 @@ func TestDecide(t *testing.T) {
 
 		"one remembers a founding":            {[]report{blank, of(1, blank), blank}, 0, decision{}},
 		"the same, even when forced":          {[]report{blank, of(1, blank), blank}, 1, decision{}},
-		"one has seen signs of a founding":    {[]report{blank, blank, {Standing: empty, Founded: true}}, 0, decision{}},
+		"one has seen signs of a founding":    {[]report{blank, blank, {State: empty, Founded: true}}, 0, decision{}},
 		"the leader is of our founding":       {[]report{of(1, blank), of(2, current), of(1, voter)}, 0, decision{action: follow, donor: 2}},
 		"the leader is of another founding":   {[]report{of(1, current), gone, of(2, voter)}, 0, decision{}},
 		"the best log is of another founding": {[]report{of(1, lagging), of(2, current), of(2, current)}, 0, decision{}},

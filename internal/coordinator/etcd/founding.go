@@ -69,8 +69,8 @@ func restrictFounding(d decision, reports []report, self int, permit *coordinato
 	}
 	presumed := slices.Clone(reports)
 	for i, r := range presumed {
-		if r.Standing == absent && slices.Contains(permit.Without, r.ID) {
-			presumed[i].Standing = empty
+		if r.State == absent && slices.Contains(permit.Without, r.ID) {
+			presumed[i].State = empty
 		}
 	}
 	if without := decide(presumed, self, 0); without.action == found {

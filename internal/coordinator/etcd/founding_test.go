@@ -138,7 +138,7 @@ func TestWhatAPermitLetsMembersFound(t *testing.T) {
 		"a majority is named":      {[]report{blank, gone, gone}, permit("c2", "c3"), false},
 		"the named one has data":   {[]report{blank, blank, current}, permit("c3"), false},
 		"one remembers a founding": {[]report{blank, of(7, blank), gone}, permit("c3"), false},
-		"one has heard of one":     {[]report{blank, {Standing: empty, Founded: true}, blank}, permit(), false},
+		"one has heard of one":     {[]report{blank, {State: empty, Founded: true}, blank}, permit(), false},
 	} {
 		for i := range tc.reports {
 			tc.reports[i].ID = fmt.Sprint("c", i+1)

@@ -116,7 +116,7 @@ func (c *Coordinator) survey(ctx context.Context, self int, raiseTo uint64) []re
 	for range len(reports) - 1 {
 		a := <-answers
 		reports[a.index] = a.report
-		if a.report.Standing != led {
+		if a.report.State != led {
 			continue
 		}
 		// Reading our own disk takes a while, and with a leader only its incarnation matters.
@@ -142,11 +142,11 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 	m := c.member.Load()
 	if m == nil {
 		if c.untidy != nil {
-			return report{ID: c.self.ID, Standing: absent}, nil
+			return report{ID: c.self.ID, State: absent}, nil
 		}
-		if c.inspected == nil || c.inspected.Standing == empty { // A volume may have been mounted since.
+		if c.inspected == nil || c.inspected.State == empty { // A volume may have been mounted since.
 			r := c.inspect()
-			if r.Standing == absent {
+			if r.State == absent {
 				return r, nil
 			}
 			c.inspected = &r
@@ -160,7 +160,7 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 	}
 	incarnation, err := c.port.incarnationOf(ctx, m)
 	if err != nil || m.hasLeader() {
-		return report{ID: c.self.ID, Standing: led, Incarnation: incarnation}, err
+		return report{ID: c.self.ID, State: led, Incarnation: incarnation}, err
 	}
 	if raiseTo > 0 {
 		if err := m.raiseTerm(ctx, raiseTo); err != nil {
@@ -168,22 +168,22 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 		}
 	}
 	log, err := readLog(c.disk.current())
-	return report{ID: c.self.ID, Standing: running, Term: log.Term, End: log.end(), Incarnation: incarnation}, err
+	return report{ID: c.self.ID, State: running, Term: log.Term, End: log.end(), Incarnation: incarnation}, err
 }
 
 // inspect reads all of a disk that etcd does not run on. Without the descriptors to do so, it has no answer yet.
 func (c *Coordinator) inspect() report {
 	if _, err := os.Stat(c.disk.current()); errors.Is(err, os.ErrNotExist) {
-		return report{ID: c.self.ID, Standing: empty}
+		return report{ID: c.self.ID, State: empty}
 	}
 	log, incarnation, err := c.disk.check()
 	if fsys.IsShortage(err) {
-		return report{ID: c.self.ID, Standing: absent}
+		return report{ID: c.self.ID, State: absent}
 	} else if err != nil {
 		c.config.Log.Error("this disk is damaged, and has no say", "error", err)
-		return report{ID: c.self.ID, Standing: damaged}
+		return report{ID: c.self.ID, State: damaged}
 	}
-	return report{ID: c.self.ID, Standing: stopped, Term: log.Term, End: log.end(), Incarnation: incarnation}
+	return report{ID: c.self.ID, State: stopped, Term: log.Term, End: log.end(), Incarnation: incarnation}
 }
 
 // errNoImage marks a failure that leaves the disk as it was, and may pass.

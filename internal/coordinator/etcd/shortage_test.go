@@ -33,7 +33,7 @@ func TestDiskThatIsInspectedWithoutDescriptorsIsNotCalledDamaged(t *testing.T) {
 		t.Fatal(err)
 	}
 	withoutDescriptors(t, func() {
-		if r, _ := c.report(t.Context(), 0); r.Standing != absent {
+		if r, _ := c.report(t.Context(), 0); r.State != absent {
 			t.Errorf("it reported %+v", r)
 		}
 	})

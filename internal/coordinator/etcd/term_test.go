@@ -106,7 +106,7 @@ func TestMemberFarBehindCatchesUp(t *testing.T) {
 	for i := range 3 {
 		g.stop(i)
 	}
-	if r := g.runs[behind].inspect(); r.Standing != stopped || r.End.Index < applied {
+	if r := g.runs[behind].inspect(); r.State != stopped || r.End.Index < applied {
 		t.Errorf("its disk reports %+v, having applied %d", r, applied)
 	}
 	for i := range 3 {
@@ -134,7 +134,7 @@ func TestFlippedBitInTheDatabaseIsNotBelieved(t *testing.T) {
 	if err := os.WriteFile(path, bytes.ReplaceAll(stored, []byte(value), []byte("A"+value[1:])), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if r := g.runs[victim].inspect(); r.Standing != damaged {
+	if r := g.runs[victim].inspect(); r.State != damaged {
 		t.Errorf("its disk reports %+v", r)
 	}
 	for i := range 3 {

@@ -9,7 +9,7 @@ import (
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
 		"DiskTimes": DiskTimes{},
-		"Standing":  Standing{},
+		"Standing":  Fitness{},
 		"link":      link{},
 		"report":    report{},
 	})

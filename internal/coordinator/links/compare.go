@@ -55,8 +55,8 @@ const (
 	slowDiskFactor = 3
 )
 
-// Standing is a coordinator's state in all but its links.
-type Standing struct {
+// Fitness is a coordinator's state in all but its links.
+type Fitness struct {
 	Voting  bool      `cbor:"Voting"`
 	Able    bool      `cbor:"Able"` // It leads, or could at once.
 	Leading bool      `cbor:"Leading"`
@@ -79,7 +79,7 @@ type report struct {
 	Round int `cbor:"Round"`
 	Echo  int `cbor:"Echo"`
 
-	Standing
+	Fitness
 	Troubled     bool          `cbor:"Troubled"`
 	Resignations int           `cbor:"Resignations"` // How often it has lately given up the lead because of its links.
 	Backlog      time.Duration `cbor:"Backlog"`      // The longest that its work has waited for a processor, in the window.

@@ -61,9 +61,9 @@ func simulate(t *testing.T, test func(w *world)) {
 }
 
 func (w *world) newMonitor(config Config) *Monitor {
-	config.Standing = func() Standing {
+	config.Fitness = func() Fitness {
 		disk, _ := w.disks.LoadOrStore(config.ID, DiskTimes{Quickest: time.Millisecond, Slowest: 5 * time.Millisecond})
-		return Standing{Voting: true, Able: true, Leading: w.leader.Load() == config.ID, Disk: disk.(DiskTimes)}
+		return Fitness{Voting: true, Able: true, Leading: w.leader.Load() == config.ID, Disk: disk.(DiskTimes)}
 	}
 	config.FrameBytes = func() int { return int(w.frames.Load()) }
 	config.Backlog = func() time.Duration {
@@ -351,7 +351,7 @@ func TestALongIsolatedCoordinatorGivesWayHoweverOftenItIsElected(t *testing.T) {
 				t.Fatalf("it keeps the lead in its term %d", term)
 			}
 			w.pass(20 * time.Second)
-			w.monitors["c1"].endRound(Standing{}, 0, len(w.monitors)-1)
+			w.monitors["c1"].endRound(Fitness{}, 0, len(w.monitors)-1)
 		}
 	})
 }

@@ -32,7 +32,7 @@ type Config struct {
 	ID         string // Of its member.
 	Endpoint   *rpc.Endpoint
 	Membership *coordinator.MembershipKeeper
-	Standing   func() Standing
+	Fitness    func() Fitness
 
 	// Nodes gives the addresses of storage nodes in different racks, those in most doubt first.
 	// It is asked only of the leader, whose choice the others follow.
@@ -152,8 +152,8 @@ func (m *Monitor) Run(ctx context.Context) {
 		if wait.Sleep(ctx, roundInterval) != nil {
 			return
 		}
-		standing := m.config.Standing()
-		m.endRound(standing, m.config.Backlog(), len(members))
+		fitness := m.config.Fitness()
+		m.endRound(fitness, m.config.Backlog(), len(members))
 		for _, member := range members {
 			calling.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, reportRounds*roundInterval)
@@ -163,7 +163,7 @@ func (m *Monitor) Run(ctx context.Context) {
 				}
 			})
 		}
-		if standing.Leading {
+		if fitness.Leading {
 			m.choose(m.config.Nodes())
 		}
 	}
@@ -218,22 +218,22 @@ func (m *Monitor) probe(t *target, padding []byte) {
 }
 
 // endRound compares this coordinator with the others, and makes its next report.
-func (m *Monitor) endRound(standing Standing, backlog time.Duration, otherMembers int) {
+func (m *Monitor) endRound(fitness Fitness, backlog time.Duration, otherMembers int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// One that is not voting may have nobody to hear from. But an election does not end an isolation.
-	exempt := otherMembers == 0 || !standing.Voting && !m.isIsolatedLocked()
+	exempt := otherMembers == 0 || !fitness.Voting && !m.isIsolatedLocked()
 	m.round++
 	if exempt {
 		m.heardIn = m.round
 	}
 	m.ledRounds++
-	if !standing.Leading {
+	if !fitness.Leading {
 		m.ledRounds = 0
 	}
 	m.backlogs = slide(m.backlogs, backlog)
 	m.resignations = slices.DeleteFunc(m.resignations, func(at time.Time) bool { return time.Since(at) > resignationMemory })
-	own := report{ID: m.config.ID, Round: m.round, Standing: standing, Resignations: len(m.resignations), Backlog: slices.Max(m.backlogs)}
+	own := report{ID: m.config.ID, Round: m.round, Fitness: fitness, Resignations: len(m.resignations), Backlog: slices.Max(m.backlogs)}
 	for _, t := range m.targets {
 		t.endRound()
 		own.Links = append(own.Links, t.link)
@@ -248,7 +248,7 @@ func (m *Monitor) endRound(standing Standing, backlog time.Duration, otherMember
 	}
 	// A finding stands for a window, since a lossy link looks bad only now and then.
 	if found := compare(own, others, m.limitLocked(own)); found.better != "" {
-		if standing.Leading && m.finding.better == "" {
+		if fitness.Leading && m.finding.better == "" {
 			m.resignations = append(m.resignations, time.Now())
 		}
 		m.finding, m.foundIn = found, m.round

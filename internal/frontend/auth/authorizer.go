@@ -31,6 +31,7 @@ import (
 	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 )
 
@@ -135,7 +136,9 @@ func (a *Authorizer) Knows(ctx context.Context, account string) (bool, error) {
 }
 
 // Link returns an account's link to its other site as last seen, or nil if it has never had one.
-func (a *Authorizer) Link(name string) *account.Link { return a.directory.current.Load().links[name] }
+func (a *Authorizer) Link(name string) *replication.Link {
+	return a.directory.current.Load().links[name]
+}
 
 // Protection returns what an account keeps of its deletes, as last seen.
 func (a *Authorizer) Protection(account string) blob.Protection {

@@ -8,6 +8,7 @@ import (
 	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/objecttest"
+	"strake/internal/object/replication"
 	"strake/internal/oidc"
 	"strake/internal/partition"
 	"strake/test/must"
@@ -21,8 +22,8 @@ func TestADelegationKeyIsTheSameAtBothSitesUntilItsIssuerIsRemoved(t *testing.T)
 		return g
 	}
 	primary, secondary := newSite(), newSite()
-	must.Get(secondary.ChangeLink(ctx, "acme", func(l *account.Link) error {
-		l.Standing, l.Secret = partition.Standing{Term: 1, Role: partition.Secondary}, []byte("secret")
+	must.Get(secondary.ChangeLink(ctx, "acme", func(l *replication.Link) error {
+		l.Site, l.Secret = partition.SiteRole{Term: 1, Role: partition.Secondary}, []byte("secret")
 		return nil
 	}))
 	must.Succeed(t, secondary.Trust(ctx, issuer))

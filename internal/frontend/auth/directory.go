@@ -15,6 +15,7 @@ import (
 	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/trace"
@@ -65,7 +66,7 @@ type index struct {
 	names    []string
 	full     map[string]bool
 	closed   map[string]bool
-	links    map[string]*account.Link
+	links    map[string]*replication.Link
 	uses     map[account.KeyDigest]*keyUse
 	trust    *trust
 
@@ -160,7 +161,7 @@ func (d *directory) load(ctx context.Context) error {
 
 func (v *view) reindex(configured []account.Account, decided account.Decision) {
 	old, given := v.index, v.snapshot.Given(decided)
-	v.index = index{accounts: map[string]*keyring{}, full: map[string]bool{}, links: map[string]*account.Link{}, uses: map[account.KeyDigest]*keyUse{}, trust: old.trust}
+	v.index = index{accounts: map[string]*keyring{}, full: map[string]bool{}, links: map[string]*replication.Link{}, uses: map[account.KeyDigest]*keyUse{}, trust: old.trust}
 	if issuers := given.TrustedIssuers(); old.trust == nil || !slices.Equal(issuers, old.trust.verifier.Issuers()) {
 		v.trust = newTrust(issuers)
 	}

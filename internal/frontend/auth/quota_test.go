@@ -9,6 +9,7 @@ import (
 
 	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/object/account"
+	"strake/internal/object/quota"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -30,15 +31,15 @@ func (c whileLed) Call(ctx context.Context, method rpc.Method, head, body []byte
 	return c.leader.Call(ctx, method, head, body)
 }
 
-// runWarden watches a cluster that has so much room, and in which the development account holds so much.
-func (w *world) runWarden(capacityBytes int64, held *atomic.Int64, adjust ...func(*account.Deputy)) {
+// runEnforcer watches a cluster that has so much room, and in which the development account holds so much.
+func (w *world) runEnforcer(capacityBytes int64, held *atomic.Int64, adjust ...func(*quota.Fallback)) {
 	configured := account.NewConfiguration(w.store, w.registry.Configured, nil, slog.New(slog.DiscardHandler))
 	if err := configured.Check(w.t.Context(), must.Get(account.Load(w.t.Context(), w.store, account.Snapshot{}))); err != account.ErrSeeded {
 		w.t.Fatal(err)
 	}
 	endpoint := rpc.NewEndpoint("leader", rpctest.NewNetwork().Host("leader"), nil)
 	term := new(coordinatortest.Memory).Begin(w.t.Context())
-	account.NewRegisterService(endpoint).Standby().Lead(term)
+	quota.ServeFallbacks(endpoint)(term)
 	stream.Status.Serve(endpoint, func(context.Context, rpc.None) (stream.ClusterStatus, error) {
 		return stream.ClusterStatus{FreeCapacityKnown: true, FreeCapacityBytes: capacityBytes, Nodes: []stream.NodeStatus{{UsedBytes: held.Load()}}}, nil
 	})
@@ -47,21 +48,21 @@ func (w *world) runWarden(capacityBytes int64, held *atomic.Int64, adjust ...fun
 		r.Bounds = keys.Prefixed([]byte(development.Name + "/b"))
 		return partition.ClusterStatus{Ranges: []partition.RangeStatus{r}}, nil
 	})
-	scales := account.Scales{Endpoint: endpoint, Leader: whileLed{w, endpoint.Peer("leader")}}
-	warden := account.Warden{Scales: scales, Executor: w, Log: slog.New(slog.DiscardHandler)}
-	go warden.Run(w.t.Context())
+	estimator := quota.Estimator{Endpoint: endpoint, Leader: whileLed{w, endpoint.Peer("leader")}}
+	enforcer := quota.Enforcer{Estimator: estimator, Executor: w, Log: slog.New(slog.DiscardHandler)}
+	go enforcer.Run(w.t.Context())
 
 	partition.WeighForQuota.Serve(endpoint, func(context.Context, partition.QuotaRequest) (partition.Weighing, error) {
 		return partition.Weighing{Weights: partition.Weights{development.Name: held.Load()}}, nil
 	})
-	deputy := account.Deputy{
-		Warden: warden, Has: func([]byte) bool { return true }, FreeCapacityBytes: func() int64 { return capacityBytes },
+	fallback := quota.Fallback{
+		Enforcer: enforcer, Has: func([]byte) bool { return true }, FreeCapacityBytes: func() int64 { return capacityBytes },
 		Routes: func() []partition.Route { return []partition.Route{{Addr: "leader"}} },
 	}
 	for _, f := range adjust {
-		f(&deputy)
+		f(&fallback)
 	}
-	go deputy.Run(w.t.Context())
+	go fallback.Run(w.t.Context())
 }
 
 func TestAnAccountThatPassesItsLimitIsStoppedWithoutALeader(t *testing.T) {
@@ -74,7 +75,7 @@ func TestAnAccountThatPassesItsLimitIsStoppedWithoutALeader(t *testing.T) {
 			inWorld(t, func(t *testing.T, w *world) {
 				var held atomic.Int64
 				limit(w)
-				w.runWarden(capacityBytes, &held)
+				w.runEnforcer(capacityBytes, &held)
 				if time.Sleep(lag); w.Full()[development.Name] {
 					t.Fatal("it is stopped though it holds nothing")
 				}
@@ -112,7 +113,7 @@ func TestWithoutALeaderTheRoomIsWhatTheNodesHave(t *testing.T) {
 				must.Get(w.registry.Create(t.Context(), "other"))
 				w.leaderless.Store(true)
 				round := 0
-				w.runWarden(capacityBytes, &held, func(d *account.Deputy) {
+				w.runEnforcer(capacityBytes, &held, func(d *quota.Fallback) {
 					d.MeasureRoom = func(context.Context) (int64, bool, bool) {
 						round++
 						return tc.answers(round)

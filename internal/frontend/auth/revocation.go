@@ -62,7 +62,7 @@ func (a *Authorizer) record(r *rest.Request, grant Grant) {
 			c.signature, version.LapsesAt = grant.token, grant.token.lapsesAt
 		}
 		c.Source = c
-		loop.StayOf(r.Context()).Uses(prefetch.Of(c))
+		loop.HandleOf(r.Context()).Uses(prefetch.Of(c))
 		a.add(r, &c.Credential, version)
 	}
 	if grant.roles != nil {

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"strake/internal/admission"
+	"strake/internal/buffer"
 	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
@@ -171,9 +172,8 @@ func (c *containerCall) listBlobs() error {
 	x.Open("Blobs")
 	start := listing.From
 	_, err := newPage().fill(c.exchange, c.container.List, listing, func(e *blob.Entry) {
-		if len(c.w.Body) < httpd.SmallAnswerBytes/2 { // Most pages then fit in recycled memory.
-			c.w.Grow(httpd.SmallAnswerBytes - len(c.w.Body))
-		}
+		const longEntryBytes = 4 << 10
+		c.w.Body = buffer.Grow(c.w.Body, max(longEntryBytes, httpd.SmallAnswerBytes/2-len(c.w.Body)))
 		shown.write(x, e)
 	})
 	x.Close("Blobs")

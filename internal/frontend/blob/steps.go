@@ -54,11 +54,11 @@ func copyInParts(c *call, copier *Copier, s source, whole *blob.Content, p blob.
 	}
 	ctx, ended := c.goOn()
 	if err = cmp.Or(err, ended); err == nil {
-		receipt, err = c.ref.CommitTransfer(ctx, transfer, p, k)
+		receipt, err = transfer.Commit(ctx, c.ref, p, k)
 	}
 	if err != nil {
 		to := c.ref
-		CleanUp(c.r, func(ctx context.Context) error { return to.AbortTransfer(ctx, transfer) })
+		CleanUp(c.r, func(ctx context.Context) error { return transfer.Abort(ctx, to) })
 	}
 	return receipt, err
 }
@@ -69,7 +69,7 @@ func copyPart(c *call, copier *Copier, transfer *blob.Transfer, part *blob.Conte
 		ctx, err := c.goOn()
 		if err == nil {
 			_, err = copier.Copy(c.r, c.Streams, c.ref, pieces, func(to blob.Ref) (blob.Receipt, error) {
-				return blob.Receipt{}, blob.CopyPart(ctx, to, transfer, part.Type, pieces)
+				return blob.Receipt{}, transfer.Copy(ctx, to, part.Type, pieces)
 			})
 		}
 		if err != nil {

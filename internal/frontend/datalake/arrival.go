@@ -22,7 +22,7 @@ func (n *renaming) finishArrival(m *mover) error {
 		return nil
 	}
 	for _, parent := range parentsOf(m.source.on) {
-		ids, err := blob.Claims(parent).All(n.life.Context())
+		ids, err := blob.RenameClaims(parent).All(n.life.Context())
 		for i := 0; i < len(ids) && err == nil; i++ {
 			err = n.deleteOriginal(m, parent, ids[i])
 		}

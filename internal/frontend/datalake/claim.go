@@ -23,7 +23,7 @@ func (claimedBy) Unwrap() error { return errClaimed }
 
 // claim is for the locked source of the rename whose record has that ID.
 func (k *intentLock) claim(id string) error {
-	if err := blob.Claims(k.on).Add(k.life.Context(), id); err != nil || k.target == nil {
+	if err := blob.RenameClaims(k.on).Add(k.life.Context(), id); err != nil || k.target == nil {
 		return err
 	}
 	return k.target.claim(id)
@@ -70,7 +70,7 @@ func (c rivals) claimant(path blob.Ref, id string) (*blob.Rename, error) {
 	switch pathOf(path) {
 	case record.Source:
 	case record.Destination:
-		if unfinished, err := blob.Claims(c.locate(record.Account, record.Source)).Has(ctx, id); !unfinished {
+		if unfinished, err := blob.RenameClaims(c.locate(record.Account, record.Source)).Has(ctx, id); !unfinished {
 			return nil, unlessNoFileSystem(err)
 		}
 	default: // A restore has copied the claim.

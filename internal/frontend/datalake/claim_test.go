@@ -101,7 +101,7 @@ func TestNoClaimOutlastsItsRename(t *testing.T) {
 				w.revive()
 				w.stateWhenFinished()
 				for _, path := range []string{"old", "new"} {
-					if err := (blob.Ref{Container: w.lake, Name: path}).AwaitUnlocked(w.Context()); err != nil {
+					if err := (blob.Ref{Container: w.lake, Name: path}).IntentLock().AwaitRelease(w.Context()); err != nil {
 						w.Errorf("%s: after a death at command %d, %s has %v", name, step, path, err)
 					}
 				}
@@ -286,7 +286,7 @@ func TestAContinuationKeepsItsWalksState(t *testing.T) {
 func (w *world) dropClaims() {
 	for _, record := range must.Get(blob.RenameLog{Executor: w}.All(w.Context())) {
 		for _, path := range []blob.Path{record.Source, record.Destination} {
-			must.Succeed(w, blob.Claims{Container: w.lake, Name: path.Name}.Remove(w.Context(), ""))
+			must.Succeed(w, blob.RenameClaims{Container: w.lake, Name: path.Name}.Remove(w.Context(), ""))
 		}
 	}
 }

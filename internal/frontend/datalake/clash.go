@@ -82,7 +82,7 @@ func (c *copiedFiles) renew() error {
 // park leaves a lock to whichever request of the walk comes for it first. A continuation may be sent twice, so
 // nothing is copied or deleted under the ID that they share: each takes the lock over under one of its own.
 func (k *intentLock) park(walkID string) error {
-	err := k.on.WithLockID(walkID).TakingOver(k.id).WithoutWaiting().Lock(k.life.Context())
+	err := k.on.WithLockID(walkID).TakingOver(k.id).WithoutWaiting().IntentLock().Take(k.life.Context())
 	k.ended = err == nil
 	return err
 }
@@ -105,7 +105,7 @@ func (k *intentLock) renewEarlierLocks(from []byte) {
 	for seen, more := 0, k.copied != nil; more && seen < 2*walkBatch; {
 		waves, progress, err := k.nextBatch(listing)
 		paths := slices.Concat(slices.Collect(maps.Values(waves))...)
-		_ = inParallel(k.life.Context(), paths, func(path blob.Ref) error { return path.WithLockID(k.id).RenewLock(k.life.Context()) })
+		_ = inParallel(k.life.Context(), paths, func(path blob.Ref) error { return path.WithLockID(k.id).IntentLock().Renew(k.life.Context()) })
 		seen, more = seen+len(paths), err == nil && progress != blob.Done
 	}
 }

@@ -55,7 +55,7 @@ func (c *call) deleteIfAlone(k blob.Conditions, recursive bool) (hasContents boo
 	// A rename makes the marks first. The lock waits for one that is filling this directory, and keeps off the next.
 	err = c.withSoleLock(c.path, func(locked *intentLock) error {
 		// Nobody sees the directory from here on, so the delete counts as of its last look, and a path made later comes after it.
-		if err := asUnapplied(locked.on.Hide(ctx, &existing.Properties)); err != nil {
+		if err := asUnapplied(locked.on.IntentLock().Hide(ctx, &existing.Properties)); err != nil {
 			return err
 		}
 		beneath, err := lookBeneath(ctx, c.path)

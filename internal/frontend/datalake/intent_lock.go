@@ -100,19 +100,19 @@ func (k *intentLock) renew() error {
 		return nil
 	}
 	k.renewed = time.Now()
-	return cmp.Or(asUnapplied(k.on.RenewLock(k.life.Context())), k.onCopy.renew())
+	return cmp.Or(asUnapplied(k.on.IntentLock().Renew(k.life.Context())), k.onCopy.renew())
 }
 
 func (k *intentLock) take() error {
 	k.renewed = time.Now()
-	err := k.on.Lock(k.life.Context())
+	err := k.on.IntentLock().Take(k.life.Context())
 	if ids := blob.ClaimsIn(err); ids != nil {
 		passage, judgeErr := k.rivals().judgeClaims(k.on, ids)
 		if judgeErr != nil {
 			return asUnapplied(judgeErr)
 		}
 		k.passed = passage.Standing
-		err = blob.Claims(k.on).LockPast(k.life.Context(), passage)
+		err = blob.RenameClaims(k.on).LockPast(k.life.Context(), passage)
 	}
 	return asUnapplied(err)
 }
@@ -128,7 +128,7 @@ func asUnapplied(err error) error {
 // release does not delay the answer. If it fails, the lock lapses.
 func (k *intentLock) release() {
 	if k != nil && !k.ended {
-		blobapi.CleanUp(k.life, k.on.Unlock)
+		blobapi.CleanUp(k.life, k.on.IntentLock().Release)
 		k.onCopy.release()
 	}
 }
@@ -138,7 +138,7 @@ func (k *intentLock) deleteLocked(leaseID string, moved bool) error {
 	err := k.on.Delete(k.life.Context(), &blob.Deletion{Conditions: blob.Conditions{LeaseID: leaseID}, Moved: moved})
 	k.ended = err == nil
 	if k.ended && k.onCopy != nil {
-		_ = k.onCopy.on.Unlock(k.life.Context()) // Or else it lapses.
+		_ = k.onCopy.on.IntentLock().Release(k.life.Context()) // Or else it lapses.
 	}
 	return k.progress.note(err)
 }

@@ -359,7 +359,7 @@ func TestHadoopGetsNoContinuationWhileAFileThatItHasCopiedIsUnlocked(t *testing.
 				synctest.Wait()
 				for i := range files {
 					path := blob.Ref{Container: w.lake, Name: "old/" + strconv.Itoa(100+i)}
-					if path.WithoutWaiting().AwaitUnlocked(w.Context()) == nil {
+					if path.WithoutWaiting().IntentLock().AwaitRelease(w.Context()) == nil {
 						w.Fatalf("%s is unlocked", path.Name)
 					}
 				}

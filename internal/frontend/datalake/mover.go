@@ -79,10 +79,10 @@ func (n *renaming) receive(to blob.Ref, m *mover, k blob.Conditions) (blob.Recei
 	transfer := blob.NewTransfer()
 	err := n.sendParts(m, transfer)
 	if err == nil {
-		receipt, err = to.CommitTransfer(n.life.Context(), transfer, m.Properties, k)
+		receipt, err = transfer.Commit(n.life.Context(), to, m.Properties, k)
 	}
 	if err != nil {
-		blobapi.CleanUp(n.life, func(ctx context.Context) error { return m.to.AbortTransfer(ctx, transfer) })
+		blobapi.CleanUp(n.life, func(ctx context.Context) error { return transfer.Abort(ctx, m.to) })
 	}
 	return receipt, err
 }
@@ -96,12 +96,12 @@ func (n *renaming) sendParts(m *mover, transfer *blob.Transfer) error {
 		}
 		next = part.Next
 		_, err := n.copier.Copy(n.life, n.blobs.Streams, m.to, part.Pieces, func(to blob.Ref) (blob.Receipt, error) {
-			return blob.Receipt{}, to.ReceivePart(n.life.Context(), transfer, part)
+			return blob.Receipt{}, transfer.Send(n.life.Context(), to, part)
 		})
 		if err := cmp.Or(asUnapplied(err), n.life.Recheck()); err != nil {
 			return err
 		}
-		return cmp.Or(m.goOn(), asUnapplied(m.source.on.RenewLock(n.life.Context())))
+		return cmp.Or(m.goOn(), asUnapplied(m.source.on.IntentLock().Renew(n.life.Context())))
 	}
 	for next != nil {
 		if err := n.withPart(m, *next, send); err != nil {

@@ -132,8 +132,8 @@ func TestAFileThatClashesIsWithdrawnThoughItsNameIsLocked(t *testing.T) {
 				once.Do(func() {
 					w.putBlob("x/y", "x")
 					locked := blob.Ref{Container: w.lake, Name: "x"}.WithLockID("rename")
-					_ = locked.Lock(w.Context())
-					time.AfterFunc(3*time.Second, func() { _ = locked.Unlock(w.Context()) })
+					_ = locked.IntentLock().Take(w.Context())
+					time.AfterFunc(3*time.Second, func() { _ = locked.IntentLock().Release(w.Context()) })
 				})
 			}
 			return nil

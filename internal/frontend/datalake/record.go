@@ -128,7 +128,7 @@ func (s *Service) forget(ctx context.Context, id string, claimed ...blob.Ref) er
 
 func (s *Service) unclaim(ctx context.Context, id string, claimed ...blob.Ref) (err error) {
 	for i := 0; i < len(claimed) && err == nil; i++ {
-		err = unlessNoFileSystem(blob.Claims(claimed[i]).Remove(ctx, id))
+		err = unlessNoFileSystem(blob.RenameClaims(claimed[i]).Remove(ctx, id))
 	}
 	return err
 }

@@ -94,7 +94,7 @@ func (n *renaming) isUnfinished(source *intentLock) (bool, error) {
 	if destination, err := lookUp(ctx, n.path); err != nil || !destination.hasBlob() || destination.Created != source.destination {
 		return false, cmp.Or(err, errOvertaken)
 	}
-	if claimed, err := blob.Claims(n.source).Has(ctx, source.id); claimed || err != nil {
+	if claimed, err := blob.RenameClaims(n.source).Has(ctx, source.id); claimed || err != nil {
 		return claimed, cmp.Or(err, n.checkNeverSuspended(source.id))
 	}
 	left, err := lookUp(ctx, n.source)
@@ -108,7 +108,7 @@ func (n *renaming) isUnfinished(source *intentLock) (bool, error) {
 func (n *renaming) walkOn(source *intentLock, from []byte) error {
 	err := n.moveContents(source, from)
 	if source.finished && !source.ended { // There was no blob, whose delete would have done this.
-		_ = blob.Claims(source.on).Remove(n.life.Context(), "") // Without its record a claim does not count.
+		_ = blob.RenameClaims(source.on).Remove(n.life.Context(), "") // Without its record a claim does not count.
 	}
 	if source.finished {
 		n.dropRecord(source)

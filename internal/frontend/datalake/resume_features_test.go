@@ -105,7 +105,7 @@ func TestTheNoteOfADeletedCopyStaysWhileTheOtherSiteMayNeedIt(t *testing.T) {
 		w.expect(http.StatusCreated, "PUT new", "", from("old")...)
 		w.expect(http.StatusAccepted, "DELETE new/a", "")
 		w.settle()
-		linked := partition.Standing{Term: 1, Role: partition.Primary}.Guard(w.lake.Account)
+		linked := partition.SiteRoles.Guard(w.lake.Account, partition.SiteRole{Term: 1, Role: partition.Primary})
 		must.Succeed(w, catalog.RaiseMinVersion(w.Context(), w.store, linked, access.AccountKeys(w.lake.Account)))
 		rowsAfterThreeDays := func(resumes bool) int {
 			for range 3 {

@@ -55,7 +55,7 @@ func (n *renaming) earlierTryBehind(refusal error) (*blob.Rename, error) {
 	records, err := n.renames.All(ctx)
 	for _, r := range records {
 		if r.Suspended && r.Account == n.path.Container.Account && n.repeats(&r) && hasBegun(&r, &destination) {
-			_ = n.source.AwaitUnlocked(ctx) // This request's own lock is still being released.
+			_ = n.source.IntentLock().AwaitRelease(ctx) // This request's own lock is still being released.
 			return &r, nil
 		}
 	}

@@ -221,7 +221,7 @@ func TestTheRetryOfASuspendedRenameIsNotRefused(t *testing.T) {
 				if a := w.send("PUT new", "", headers...); a.status != http.StatusInternalServerError || !strings.Contains(a.body, "LeaseIdMissing") {
 					w.Errorf("%s, %s: behind the lease the retry gets %d %s", name, condition, a.status, a.body)
 				}
-				if claims := must.Get(blob.Claims{Container: w.lake, Name: "old"}.All(w.Context())); len(claims) > 0 {
+				if claims := must.Get(blob.RenameClaims{Container: w.lake, Name: "old"}.All(w.Context())); len(claims) > 0 {
 					w.Errorf("%s, %s: the retry has left the claims %v", name, condition, claims)
 				}
 				if a := w.send("PUT other", "", from("old")...); a.Get("x-ms-error-code") != "LeaseIdMissing" {

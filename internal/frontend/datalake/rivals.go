@@ -13,7 +13,7 @@ func (c *call) rivals() rivals { return rivals{c} }
 
 // awaitFree fails if another request keeps its lock on path, or another rename has a claim on it.
 func (c rivals) awaitFree(path blob.Ref) error {
-	err := path.AwaitUnlocked(c.life.Context())
+	err := path.IntentLock().AwaitRelease(c.life.Context())
 	if ids := blob.ClaimsIn(err); ids != nil {
 		_, err = c.judgeClaims(path, ids)
 	}
@@ -62,7 +62,7 @@ func (n *renaming) checkAboveFile() error {
 // awaitLocksAbove is awaitWalksAbove for a rename that has begun. One above it that has begun too waits for it, so claims do not count.
 func (c rivals) awaitLocksAbove(path blob.Ref) error {
 	return inParallel(c.life.Context(), parentsOf(path), func(parent blob.Ref) error {
-		if err := parent.AwaitUnlocked(c.life.Context()); rest.CodeOf(err) != blob.Claimed {
+		if err := parent.IntentLock().AwaitRelease(c.life.Context()); rest.CodeOf(err) != blob.Claimed {
 			return err
 		}
 		return nil

@@ -25,7 +25,7 @@ func (n *renaming) suspend() error {
 // staysSuspended reports whether the rename is suspended, and is seen to have an obstacle still. Otherwise it is worth an attempt.
 func (n *renaming) staysSuspended() bool {
 	ctx, record := n.life.Context(), n.resumed
-	claimed, claimErr := blob.Claims(n.source).Has(ctx, record.ID)
+	claimed, claimErr := blob.RenameClaims(n.source).Has(ctx, record.ID)
 	destination, err := lookUp(ctx, n.path)
 	if claimed || cmp.Or(claimErr, err, n.recallLease()) != nil || !hasBegun(&record.Rename, &destination) {
 		return false

@@ -176,7 +176,7 @@ func (x *Exchange) Admit(tenant, flow string) error {
 		work.Flow = xxhash.Sum64String(flow)
 	}
 	defer x.noteAdmission(time.Now())
-	err := x.server.controller.AdmitDuring(x.conn.caller.stay, work)
+	err := x.server.controller.AdmitDuring(x.conn.caller.loopHandle, work)
 	x.claims.shed = err != nil
 	return err
 }
@@ -193,7 +193,7 @@ func (x *Exchange) PayForCommands(ctx context.Context, n int) error {
 	}
 	work := admission.Work{Class: admission.Bulk, Tenant: x.tenant(), Group: x.conn.id, Cost: int64(cost)}
 	work.Deadline, _ = ctx.Deadline()
-	return x.server.controller.AdmitDuring(loop.StayOf(ctx), work)
+	return x.server.controller.AdmitDuring(loop.HandleOf(ctx), work)
 }
 
 // awaitTurnToAnswer keeps requests that were refused, for whatever reason, from taking more than
@@ -206,7 +206,7 @@ func (x *Exchange) awaitTurnToAnswer(status int) {
 	x.Reservation().close()
 	x.claims.release()
 	if !x.claims.shed && x.hasTimeToQueue() {
-		x.server.controller.Refuse(x.conn.caller.stay, cmp.Or(x.claims.queuedAs, x.tenant()), requestCost)
+		x.server.controller.Refuse(x.conn.caller.loopHandle, cmp.Or(x.claims.queuedAs, x.tenant()), requestCost)
 	}
 }
 
@@ -219,7 +219,7 @@ type pace struct {
 func (p *pace) count(bytes int) {
 	p.moved += bytes
 	if p.moved >= sliceBytes && p.x != nil {
-		p.x.conn.caller.stay.Leave()
+		p.x.conn.caller.loopHandle.Leave()
 		work := p.x.bulk(0) // A tenant has one turn, whatever the sizes of its slices.
 		work.Cost = int64(p.moved)
 		defer p.x.noteAdmission(time.Now())

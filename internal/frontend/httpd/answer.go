@@ -48,7 +48,7 @@ func (x *Exchange) Send(a Answer) (length int64, err error) {
 	if a.Download == nil && x.Method != http.MethodHead {
 		a.Length = int64(len(a.Body))
 	}
-	head := slices.Delete(x.appendHead(buffer.Get(scratchBytes)[:0], &a), 0, c.caller.presence.beginAnswer(c.caller.stay.Now()))
+	head := slices.Delete(x.appendHead(buffer.Get(scratchBytes)[:0], &a), 0, c.caller.presence.beginAnswer(c.caller.loopHandle.Now()))
 	if x.Method != http.MethodHead && !bodiless(a.Status) {
 		length = a.Length
 	}
@@ -82,9 +82,9 @@ func (x *Exchange) appendHead(b []byte, a *Answer) []byte {
 
 // write takes one system call, unless the body is long. It recycles head.
 func (x *Exchange) write(head []byte, a *Answer, length int64) error {
-	stay := x.conn.caller.stay
+	loopHandle := x.conn.caller.loopHandle
 	if length > maxLoopAnswerBytes || a.Download != nil {
-		stay.Leave()
+		loopHandle.Leave()
 		defer x.shareKernelMemory()()
 	}
 	if length > maxJoinedBytes || length > 0 && a.Download != nil {
@@ -94,7 +94,10 @@ func (x *Exchange) write(head []byte, a *Answer, length int64) error {
 	}
 	head = append(head, a.Body[:length]...)
 	defer buffer.Put(head)
-	_ = x.conn.SetWriteDeadline(stay.Now().Add(maxStall)) // Whatever makes this fail will fail the write.
+	_ = x.conn.SetWriteDeadline(loopHandle.Now().Add(maxStall)) // Whatever makes this fail will fail the write.
+	if loopHandle.OnLoop() {
+		x.conn.stream.Postpone()
+	}
 	_, err := x.conn.Conn.Write(head)
 	return err
 }

@@ -17,12 +17,12 @@ const probeAfter = 10 * time.Millisecond
 // Client is the other end of a connection, as a partition.Caller for the request
 // that is being answered. Only the connection's coroutine changes it, apart from its presence and its memory.
 type Client struct {
-	conn     net.Conn      // With any TLS.
-	origin   socket.Origin // Nil on a system that cannot tell.
-	presence presence
-	memory   Reservation
-	stay     loop.Stay
-	helpers  *Helpers
+	conn       net.Conn      // With any TLS.
+	origin     socket.Origin // Nil on a system that cannot tell.
+	presence   presence
+	memory     Reservation
+	loopHandle loop.Handle
+	helpers    *Helpers
 
 	headArrived time.Time
 	copied      time.Time // When a copy last made progress.
@@ -34,8 +34,8 @@ func (c *Client) begin() {
 	c.presence.beginRequest()
 }
 
-// Stay is the request's time on the loops. Its handler leaves them before it blocks, or works for long.
-func (c *Client) Stay() loop.Stay { return c.stay }
+// LoopHandle is the request's, while it is on the loops. Its handler leaves them before it blocks, or works for long.
+func (c *Client) LoopHandle() loop.Handle { return c.loopHandle }
 
 // Arrived implements partition.Caller. The buffers between the socket and the handler, TLS's among
 // them, are filled only when they lack what is asked for. So the last byte that the handler has read

@@ -73,29 +73,44 @@ type conn struct {
 	needsHandshake bool
 	peeking        bool // A read must not wait.
 	ended          bool
+	overtakes      bool // See waker.
+	overtaker      loop.Task
 }
 
 // start has serve called on a loop whenever a request may have arrived. A connection that the
 // loops cannot watch gets one call, on a goroutine.
-func (c *conn) start(serve func(loop.Stay)) {
+func (c *conn) start(serve func(loop.Handle)) {
 	watched, ok := c.out.Conn.(socket.Suspender)
 	if !ok {
-		go serve(loop.Stay{})
+		go serve(loop.Handle{})
 		return
 	}
 	c.coroutine.Init(loop.Shared(), loop.Intake, serve)
 	c.coroutine.AlwaysUses(prefetch.Of(c), prefetch.Of(c.member), watched.Memory())
 	c.stream = socket.NewStream(c.Conn)
 	// The rest of a request is often a packet behind. A client that is slow to read is rare, and its guards may block.
-	watched.BeforeWaiting(func() bool { return c.caller.stay.Suspend() }, func() bool { c.caller.stay.Leave(); return false })
-	c.stream.Notify(&c.coroutine.Task, nil)
+	watched.BeforeWaiting(func() bool { return c.caller.loopHandle.Suspend() }, func() bool { c.caller.loopHandle.Leave(); return false })
+	c.overtaker.Init(loop.Shared(), loop.Receive, loop.Func(func(time.Time) { c.coroutine.WakeIn(loop.Work) }))
+	c.stream.Notify(c.waker(), nil)
 	c.coroutine.Wake()
+}
+
+// waker is the task that hears of the connection's next request. Under overload most of a request's wait is before it has been read, and so before
+// the fair queue can know whose it is. A light account's connection goes ahead of those that wait to be read. See journal/light-accounts.md.
+func (c *conn) waker() *loop.Task {
+	if c.overtakes {
+		return &c.overtaker
+	}
+	return &c.coroutine.Task
 }
 
 // rest follows each response that leaves the connection open.
 func (c *conn) rest(idleTimeout time.Duration) {
-	c.member.End()
-	c.midRequest, c.idleUntil = false, c.caller.stay.Now().Add(idleTimeout)
+	if light := c.member.End(); light != c.overtakes && c.stream != nil {
+		c.overtakes = light
+		c.stream.Notify(c.waker(), nil)
+	}
+	c.midRequest, c.idleUntil = false, c.caller.loopHandle.Now().Add(idleTimeout)
 }
 
 // await returns nil once a request has begun to arrive. A connection that the loops watch gives errIdle in place of waiting.
@@ -111,7 +126,7 @@ func (c *conn) await() error {
 		c.in.Reset(c)
 	}
 	if c.stream == nil || c.needsHandshake {
-		c.caller.stay.Leave()
+		c.caller.loopHandle.Leave()
 		c.needsHandshake = false
 		_ = c.SetReadDeadline(c.idleUntil) // Whatever makes this fail will fail the read.
 		return awaitRequest(c.in)
@@ -127,7 +142,7 @@ func (c *conn) await() error {
 
 // idle is await's error when there is nothing to read.
 func (c *conn) idle() error {
-	if c.caller.stay.Now().Before(c.idleUntil) {
+	if c.caller.loopHandle.Now().Before(c.idleUntil) {
 		return errIdle
 	}
 	return os.ErrDeadlineExceeded
@@ -188,8 +203,11 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 // Closing with bytes unread resets the connection, and the client would see that
 // in place of the refusal.
 func (c *conn) hangUp() {
+	if c.stream != nil {
+		_, _ = c.out.Conn.Write(nil) // The last answer may have been put off. If it cannot be sent, nothing can.
+	}
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && c.unread {
-		c.caller.stay.Leave()
+		c.caller.loopHandle.Leave()
 		if half.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 			_, _ = io.Copy(io.Discard, c.Conn) // However that ends, the connection is closed.
 		}

@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +54,36 @@ func TestStoppingClosesIdleConnectionsAndFinishesRequests(t *testing.T) {
 		t.Errorf("after its answer, the other gave %v", err)
 	}
 	must.Succeed(t, <-stopped)
+}
+
+// Short answers are put off, and these are more than the sockets hold. The accounts take turns, so the connection is light at times.
+func TestAClientThatSendsAllAndClosesItsSideGetsEveryAnswerInOrder(t *testing.T) {
+	const requests = 3000
+	bodyOf := func(i int) string { return fmt.Sprintf("%03000d", i) }
+	server, listener := newServer(nil), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	go server.Serve(t.Context(), listener, func(x *Exchange) {
+		i := must.Get(strconv.Atoi(x.Target[1:]))
+		x.Identify(fmt.Sprint("account", i/500))
+		_, _ = x.Send(Answer{Status: http.StatusOK, Body: []byte(bodyOf(i))}) // The client finds out what fails.
+	})
+	conn := must.Get(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	defer conn.Close()
+	go func() {
+		for i := range requests {
+			fmt.Fprintf(conn, "GET /%d HTTP/1.1\r\nHost: h\r\n\r\n", i)
+		}
+		_ = conn.CloseWrite() // Without it, the last read fails.
+	}()
+	time.Sleep(200 * time.Millisecond) // So that the sockets most likely fill.
+	c := &client{t, server, conn, bufio.NewReader(conn)}
+	for i := range requests {
+		if _, body := c.receive("GET"); body != bodyOf(i) {
+			t.Fatalf("answer %d is %q", i, strings.TrimLeft(body, "0"))
+		}
+	}
+	if _, err := c.in.ReadByte(); err != io.EOF {
+		t.Errorf("after the last answer, the connection gave %v", err)
+	}
 }
 
 func TestAnIdleConnectionNeedsNoGoroutine(t *testing.T) {

@@ -53,11 +53,11 @@ func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 	defer x.claims.release()
 	defer x.Reservation().close()
 	c.caller.begin()
-	c.caller.stay.Uses(prefetch.Of(x))
+	c.caller.loopHandle.Uses(prefetch.Of(x))
 
 	err := x.receive()
-	x.Began = c.caller.stay.Now()
-	x.guards.asked, x.guards.stay = x.Began, c.caller.stay
+	x.Began = c.caller.loopHandle.Now()
+	x.guards.asked, x.guards.loopHandle = x.Began, c.caller.loopHandle
 	switch {
 	case errors.Is(err, ErrMalformed), errors.Is(err, ErrHeadTooLong):
 		x.Malformed, x.persistence, c.unread = err, closes, true
@@ -90,7 +90,7 @@ func (x *Exchange) receive() (err error) {
 	if err != nil {
 		return cutShort(err)
 	}
-	c.caller.stay.Uses(prefetch.OfString(head[:min(len(head), usualLineBytes)]))
+	c.caller.loopHandle.Uses(prefetch.OfString(head[:min(len(head), usualLineBytes)]))
 	line, headers, err := cutRequestLine(head) // That string holds all that the fields refer to.
 	if err != nil {
 		return err
@@ -113,9 +113,9 @@ func (x *Exchange) receive() (err error) {
 		x.upload.stream = newChunkedBody(c.in)
 	}
 	if f.length < 0 || f.length > maxLoopBodyBytes {
-		c.caller.stay.Leave()
+		c.caller.loopHandle.Leave()
 	}
-	headRead := c.caller.stay.Now()
+	headRead := c.caller.loopHandle.Now()
 	if f.expectsContinue {
 		_ = c.SetWriteDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the write.
 		_, err = io.WriteString(c, interimAnswer)

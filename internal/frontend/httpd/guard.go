@@ -12,10 +12,10 @@ const recheckInterval = 2 * time.Second
 // guards say whether a request that was let in may go on. A client decides how long its transfer takes, and
 // what the end of its body asks for, so being let in at the start is not enough.
 type guards struct {
-	checks  []func() error
-	asked   time.Time
-	failure error // It is final.
-	stay    loop.Stay
+	checks     []func() error
+	asked      time.Time
+	failure    error // It is final.
+	loopHandle loop.Handle
 }
 
 // Guard has the request's transfers, in both directions, fail with check's error as soon as it has one.
@@ -30,7 +30,7 @@ func (g *guards) recheck() error {
 		return nil
 	}
 	if time.Since(g.asked) >= recheckInterval {
-		g.stay.Leave()
+		g.loopHandle.Leave()
 		for i := 0; i < len(g.checks) && g.failure == nil; i++ {
 			g.failure = g.checks[i]()
 		}

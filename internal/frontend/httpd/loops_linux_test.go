@@ -16,7 +16,7 @@ import (
 // tellPlace answers, once it has read the body, with whether it is on a loop.
 func tellPlace(x *Exchange) {
 	_, _ = io.Copy(io.Discard, x.Body())
-	_, _ = x.Send(Answer{Status: http.StatusOK, Body: fmt.Append(nil, x.Client().Stay().OnLoop())})
+	_, _ = x.Send(Answer{Status: http.StatusOK, Body: fmt.Append(nil, x.Client().LoopHandle().OnLoop())})
 }
 
 func TestALoopTakesSmallBodiesAndAGoroutineLargeOnes(t *testing.T) {
@@ -45,7 +45,7 @@ func TestAClientThatDoesNotReadIsWaitedForOffTheLoops(t *testing.T) {
 	body, left := make([]byte, maxLoopAnswerBytes/2), make(chan bool, requests)
 	c := serve(t, func(x *Exchange) {
 		_, _ = x.Send(Answer{Status: http.StatusOK, Body: body})
-		left <- !x.Client().Stay().OnLoop()
+		left <- !x.Client().LoopHandle().OnLoop()
 	})
 	c.send(strings.Repeat("GET /acct/x HTTP/1.1\r\nHost: h\r\n\r\n", requests))
 	awaitStacks(t, "[chan receive]:\nstrake/internal/socket.(*direction).await(", true)

@@ -73,7 +73,7 @@ func (c *Client) Confirm(deadline time.Time) bool {
 			c.presence.noteProof()
 			return true
 		}
-		c.stay.Sleep(min(max(time.Since(began)/4, minAcknowledgementPoll), time.Until(deadline)))
+		c.loopHandle.Sleep(min(max(time.Since(began)/4, minAcknowledgementPoll), time.Until(deadline)))
 	}
 	return proof == 0 && err == nil
 }

@@ -48,7 +48,7 @@ const (
 	drainTimeout = 5 * time.Second
 )
 
-// Handler answers a request, with one call of Exchange.Send. It may be called on a loop: see Client.Stay.
+// Handler answers a request, with one call of Exchange.Send. It may be called on a loop: see Client.LoopHandle.
 type Handler func(*Exchange)
 
 // Server carries any number of listeners, which share its connections and its memory.
@@ -98,7 +98,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handle Handle
 			serving.Add(1)
 			stop := context.AfterFunc(ctx, c.dismiss)
 			ended := func() { stop(); serving.Done() }
-			c.start(func(stay loop.Stay) { s.serveConn(c, stay, handle, ended) })
+			c.start(func(loopHandle loop.Handle) { s.serveConn(c, loopHandle, handle, ended) })
 			continue
 		}
 		if ctx.Err() == nil {
@@ -112,11 +112,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handle Handle
 }
 
 // serveConn answers a connection's requests, in turn, until it is idle. It calls ended once the connection has ended or been dismissed.
-func (s *Server) serveConn(c *conn, stay loop.Stay, handle Handler, ended func()) {
+func (s *Server) serveConn(c *conn, loopHandle loop.Handle, handle Handler, ended func()) {
 	if c.ended {
 		return
 	}
-	c.caller.stay = stay
+	c.caller.loopHandle = loopHandle
 	err := c.await()
 	for err == nil && s.exchange(c, handle) {
 		c.rest(s.idleTimeout)

@@ -13,7 +13,7 @@ func inMessage(text string) []byte {
 }
 
 func FuzzTheTwoMessageParsersAgree(f *testing.F) {
-	for _, text := range []string{"", "plain", "&lt;&amp;lt;&#34;&#xA;", "&bad;", "é", "a\r\nb", "<![CDATA[<]]>", "]]>", "<b/>"} {
+	for _, text := range []string{"", "plain", "&lt;&amp;lt;&#34;&#xA;", "&bad;", "é", "é&amp;😀\x7f\"\ufffd", "12345678\uffff", "1234567\xc3", "\xed\xa0\x80", "\u0085\u2028", "a\r\nb", "<![CDATA[<]]>", "]]>", "<b/>"} {
 		f.Add(inMessage(text))
 	}
 	for _, declaration := range usualDeclarations {
@@ -47,6 +47,13 @@ func BenchmarkParseMessage(b *testing.B) {
 	b.Run("usual", func(b *testing.B) {
 		for b.Loop() {
 			parseUsualMessage(document)
+		}
+	})
+	b.Run("beyond ASCII", func(b *testing.B) {
+		for document := inMessage(strings.Repeat("To Zürich, now. ", 30)); b.Loop(); {
+			if _, usual := parseUsualMessage(document); !usual {
+				_, _ = parseAnyMessage(document)
+			}
 		}
 	})
 	b.Run("any", func(b *testing.B) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"strconv"
+	"unicode/utf8"
 
 	"strake/internal/frontend/rest"
 )
@@ -51,16 +52,18 @@ func parseAnyMessage(document []byte) ([]byte, error) {
 	return append([]byte{}, *message.MessageText...), nil
 }
 
-// usualDeclarations are those that the SDKs send.
+// usualDeclarations are what XML writers commonly put first.
 var usualDeclarations = []string{
 	`<?xml version="1.0" encoding="UTF-8"?>`,
 	`<?xml version="1.0" encoding="utf-8"?>`,
 	`<?xml version='1.0' encoding='utf-8'?>`,
+	`<?xml version='1.0' encoding='UTF-8'?>`,
+	"\ufeff", // A byte order mark.
 	`<?xml version="1.0" encoding="UTF-8" standalone="yes"?>`,
 }
 
-// parseUsualMessage reads a document of the form that the SDKs send, if its text
-// is ASCII, at a small part of parseAnyMessage's cost. Where it succeeds, the two agree.
+// parseUsualMessage reads a document of the form that the SDKs send,
+// at a small part of parseAnyMessage's cost. Where it succeeds, the two agree.
 func parseUsualMessage(document []byte) (text []byte, ok bool) {
 	for _, declaration := range usualDeclarations {
 		if after, found := bytes.CutPrefix(document, []byte(declaration)); found {
@@ -74,11 +77,12 @@ func parseUsualMessage(document []byte) (text []byte, ok bool) {
 		return nil, false
 	}
 	escaped := false
-	for _, c := range document {
-		if c < ' ' && c != '\n' && c != '\t' || c > '~' || c == '<' || c == '>' {
+	for left := document[rest.PlainLength(document):]; len(left) > 0; left = left[rest.PlainLength(left):] {
+		c, size := utf8.DecodeRune(left)
+		if c != '&' && c != '"' && (size == 1 || !rest.FitsXML(string(left[:size]))) {
 			return nil, false
 		}
-		escaped = escaped || c == '&'
+		escaped, left = escaped || c == '&', left[size:]
 	}
 	if escaped {
 		return unescape(document)

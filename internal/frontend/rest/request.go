@@ -222,7 +222,7 @@ func (r *Request) SharedHost() string {
 func (r *Request) Context() context.Context { return r.state }
 
 // LeaveLoops comes before the handler works for long, or waits for anything but a command or its Context.
-func (r *Request) LeaveLoops() { r.state.stay.Leave() }
+func (r *Request) LeaveLoops() { r.state.loopHandle.Leave() }
 
 // Credentials returns those that have admitted the request so far.
 func (r *Request) Credentials() *credential.Set { return r.state.Credentials }
@@ -230,7 +230,7 @@ func (r *Request) Credentials() *credential.Set { return r.state.Credentials }
 // Renew starts the time limit afresh, for a long transfer that is making
 // progress, and returns the new Context. Only the handler's goroutine may call it.
 func (r *Request) Renew() context.Context {
-	return r.limitBy(r.exchange.TimeLimit(r.state.stay.Now()))
+	return r.limitBy(r.exchange.TimeLimit(r.state.loopHandle.Now()))
 }
 
 // RenewFromArrival is Renew for a request whose body or source has just been read. It forgives a slow sender, but no wait here.

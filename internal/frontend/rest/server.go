@@ -68,7 +68,7 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	r, w := &c.request, &c.response
 	s.begin(r, &c.ids, service.Kind, x)
 	r.takeHostFrom(x.Target)
-	r.state.stay.Uses(prefetch.Of(c))
+	r.state.loopHandle.Uses(prefetch.Of(c))
 	w.headers = c.usualHeaders[:0]
 	service = service.Addressed(r)
 	r.Service = service.Kind
@@ -78,7 +78,7 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 		s.answer(service, w, r, x.Target)
 	}
 
-	now := r.state.stay.Now()
+	now := r.state.loopHandle.Now()
 	w.SetHeader("Server", "Strake")
 	noteTime(now)
 	w.SetTime("Date", now)

@@ -28,7 +28,7 @@ func Spread(ctx context.Context, n, least, most int, do func(i int) error) error
 	}
 	state := StateOf(ctx)
 	if state != nil {
-		state.stay.Leave()
+		state.loopHandle.Leave()
 	}
 	var others sync.WaitGroup
 	for running := 1; running < min(n, most); running++ {

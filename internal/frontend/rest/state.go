@@ -23,17 +23,17 @@ type State struct {
 	Credentials *credential.Set    // Those that have admitted the request.
 	Trace       *trace.Request     // Where its time has gone.
 
-	stay loop.Stay
-	id   [GUIDBytes]byte // The memory of Request.ID, which is so fetched with the rest.
+	loopHandle loop.Handle
+	id         [GUIDBytes]byte // The memory of Request.ID, which is so fetched with the rest.
 }
 
-// Stay is for loop.StayOf. It is still this request's after the Client has gone on to another.
-func (s *State) Stay() loop.Stay { return s.stay }
+// LoopHandle is for loop.HandleOf. It is still this request's after the Client has gone on to another.
+func (s *State) LoopHandle() loop.Handle { return s.loopHandle }
 
 // Done implements context.Context. Whoever asks for it is about to wait, or to derive a context for
 // other goroutines, and a loop must do neither. So the request first leaves the loops.
 func (s *State) Done() <-chan struct{} {
-	s.stay.Leave()
+	s.loopHandle.Leave()
 	return s.Context.Done()
 }
 
@@ -74,8 +74,8 @@ func newState(limit context.Context, client *httpd.Client, memory *httpd.Reserva
 	}{state: State{Context: limit, Client: client, Memory: memory}}
 	both.state.Credentials, both.state.Trace = &both.credentials, &both.trace
 	if client != nil {
-		both.state.stay = client.Stay()
-		both.state.stay.Uses(prefetch.Of(both))
+		both.state.loopHandle = client.LoopHandle()
+		both.state.loopHandle.Uses(prefetch.Of(both))
 	}
 	return &both.state
 }

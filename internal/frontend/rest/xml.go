@@ -79,21 +79,32 @@ func (x XML) Time(name string, t time.Time) {
 }
 
 // plainInXML marks the bytes that stand for themselves in any context.
-var plainInXML = func() (plain [256]bool) {
-	for c := ' '; c < utf8.RuneSelf; c++ {
-		plain[c] = c != '<' && c != '>' && c != '&' && c != '"'
+var plainInXML = func() (plain [256]uint8) {
+	for c := range rune(utf8.RuneSelf) {
+		if !outsideXML(c) && !strings.ContainsRune("<>&\"\r", c) {
+			plain[c] = 1
+		}
 	}
-	plain['\t'], plain['\n'] = true, true
 	return plain
 }()
+
+// PlainLength is how many bytes at the start of text are ASCII that XML holds without escaping. It decides once for eight bytes.
+func PlainLength[T ~string | ~[]byte](text T) (n int) {
+	for p := &plainInXML; n+8 <= len(text); n += 8 {
+		if t := text[n : n+8]; p[t[0]]&p[t[1]]&p[t[2]]&p[t[3]]&p[t[4]]&p[t[5]]&p[t[6]]&p[t[7]] == 0 {
+			break
+		}
+	}
+	for n < len(text) && plainInXML[text[n]] != 0 {
+		n++
+	}
+	return n
+}
 
 // AppendEscaped appends text as XML. What XML cannot hold becomes U+FFFD.
 func AppendEscaped[T ~string | ~[]byte](b []byte, text T) []byte {
 	for len(text) > 0 {
-		plain := 0
-		for plain < len(text) && plainInXML[text[plain]] {
-			plain++
-		}
+		plain := PlainLength(text)
 		b, text = append(b, text[:plain]...), text[plain:]
 		if len(text) == 0 {
 			break
@@ -132,14 +143,7 @@ func FitsXML(text string) bool {
 }
 
 // PlainXML reports whether text is ASCII that reads the same escaped or not.
-func PlainXML(text []byte) bool {
-	for _, c := range text {
-		if !plainInXML[c] {
-			return false
-		}
-	}
-	return true
-}
+func PlainXML(text []byte) bool { return PlainLength(text) == len(text) }
 
 // The decoder keeps all of an element's attributes, and each takes nodeBytes however short it is. So may an element.
 const maxAttributes, nodeBytes = 1 << 16, 128

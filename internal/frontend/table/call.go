@@ -45,7 +45,7 @@ func newCall(catalog *catalog.Catalog, authorizer *auth.Authorizer, grant auth.G
 	c.catalog, c.auth, c.grant, c.w, c.r = catalog, authorizer, grant, w, r
 	c.text = append(r.AppendEndpoint(c.text), '/')
 	c.encoder = odata.Encoder{Root: c.text, Account: r.Account}
-	loop.StayOf(r.Context()).Uses(prefetch.Of(c))
+	loop.HandleOf(r.Context()).Uses(prefetch.Of(c))
 	return c
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"strconv"
 
+	"strake/internal/buffer"
 	"strake/internal/frontend/rest"
 	"strake/internal/frontend/table/odata"
 	"strake/internal/object/table"
@@ -110,21 +111,31 @@ const maxPageBytes = 8 << 20
 // encodePage returns the response for a page, or for its start, and then moves page.Next back. A large one counts
 // against the front-end's memory until it has been sent, however slowly the client reads.
 func (c *call) encodePage(page *table.Page) (body []byte, err error) {
-	const metadataBytes = 256
-	covered := 0
-	for i := range page.Entities {
-		covered += metadataBytes + base64.StdEncoding.EncodedLen(len(page.Entities[i].Properties))
+	guess := func(i int) int {
+		const metadataBytes = 256
+		return metadataBytes + base64.StdEncoding.EncodedLen(len(page.Entities[i].Properties))
 	}
+	guessed, guessedSoFar := 0, 0
+	for i := range page.Entities {
+		guessed += guess(i)
+	}
+	covered := guessed
 	if err := c.r.Cover(covered); err != nil {
 		return nil, err
 	}
 	c.w.Grow(covered)
-	body, n := c.encoder.AppendEntities(c.w.Body, page.Entities, func(length int) bool {
-		if length > covered {
-			covered = length + length/4
-			err = c.r.Cover(covered)
+	body, n := c.encoder.AppendEntities(c.w.Body, page.Entities, func(body []byte, done int) ([]byte, bool) {
+		// Properties with types take twice as much as text does. The page moves once, as soon as that shows.
+		guessedSoFar += guess(done - 1)
+		expected := max(len(body), int(min(int64(len(body))*int64(guessed)/int64(guessedSoFar), maxPageBytes)))
+		if expected > covered && len(body) > covered/4 {
+			covered = expected + expected/8
+			if err = c.r.Cover(covered); err == nil {
+				body = buffer.Grow(body, covered-len(body))
+				c.w.Body = body[:0]
+			}
 		}
-		return err == nil && length < maxPageBytes
+		return body, err == nil && len(body) < maxPageBytes
 	})
 	if err != nil { // It would otherwise start again for each step.
 		return nil, cmp.Or(c.r.Cover(max(covered, min(len(body)/n*len(page.Entities), maxPageBytes)*3/2)), err)

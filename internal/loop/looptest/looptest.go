@@ -7,15 +7,15 @@ import (
 	"strake/internal/loop"
 )
 
-// Call runs body on a loop, with a context that has its loop.Stay, and returns when body has.
+// Call runs body on a loop, with a context that has its loop.Handle, and returns when body has.
 func Call(ctx context.Context, loops *loop.Group, body func(context.Context)) {
 	var coroutine loop.Coroutine
 	called, done := false, make(chan struct{})
-	coroutine.Init(loops, loop.Intake, func(stay loop.Stay) {
+	coroutine.Init(loops, loop.Intake, func(handle loop.Handle) {
 		if !called {
 			called = true
 			defer close(done)
-			body(staying{ctx, stay})
+			body(staying{ctx, handle})
 		}
 	})
 	coroutine.Wake()
@@ -26,12 +26,12 @@ func Call(ctx context.Context, loops *loop.Group, body func(context.Context)) {
 // staying behaves as a request's context does.
 type staying struct {
 	context.Context
-	stay loop.Stay
+	handle loop.Handle
 }
 
-func (s staying) Stay() loop.Stay { return s.stay }
+func (s staying) LoopHandle() loop.Handle { return s.handle }
 
 func (s staying) Done() <-chan struct{} {
-	s.stay.Leave()
+	s.handle.Leave()
 	return s.Context.Done()
 }

@@ -18,12 +18,15 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
 	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
+	"strake/internal/object/calendar"
+	"strake/internal/object/replication"
 	"strake/internal/oidc"
 )
 
@@ -46,13 +49,13 @@ type Account struct {
 	DelegationSecret []byte              `cbor:"DelegationSecret,omitempty"` // User delegation keys derive from it.
 	Events           Events              `cbor:"Events,omitempty"`
 	CopySources      []string            `cbor:"CopySources,omitempty"` // The outside origins that copies may fetch from.
-	Link             *Link               `cbor:"Link,omitempty"`
+	Link             *replication.Link   `cbor:"Link,omitempty"`
 
 	// RefusedKeys are those of its configuration by which a front-end of 0.8.0 admits nobody. Only its own answer has any.
 	RefusedKeys []fingerprint `cbor:"RefusedKeys,omitempty"`
 
-	Grantors []Grantor `cbor:"Grantors,omitempty"`
-	Offsets  Offsets   `cbor:"Offsets,omitempty"` // Of all its rows. Only a backup and the other site are given them.
+	Grantors []Grantor        `cbor:"Grantors,omitempty"`
+	Offsets  calendar.Offsets `cbor:"Offsets,omitempty"` // Of all its rows. Only a backup and the other site are given them.
 
 	Memberships []Membership `cbor:"Memberships,omitempty"`
 }
@@ -94,17 +97,17 @@ type record struct {
 	DelegationSecret []byte              `cbor:"DelegationSecret,omitempty"`
 	Events           Events              `cbor:"Events,omitempty"`
 	CopySources      []string            `cbor:"CopySources,omitempty"`
-	Link             *Link               `cbor:"Link,omitempty"`         // A deleted account keeps its standing, as the ranges do.
+	Link             *replication.Link   `cbor:"Link,omitempty"`         // A deleted account keeps its role, as the ranges do.
 	FollowedTerm     uint32              `cbor:"FollowedTerm,omitempty"` // These two are the arguments of the last Registry.Follow.
 	FollowedVersion  uint64              `cbor:"FollowedVersion,omitempty"`
 	Issuers          []oidc.Issuer       `cbor:"Issuers,omitempty"` // Only issuersRecord has any.
 
-	AccessVersion uint64    `cbor:"AccessVersion,omitempty"` // Only 0.8.0 reads it. See accessVersionOf.
-	Confirmed     uint64    `cbor:"Corrections,omitempty"`   // See Snapshot.IsClosed. It never falls. 0.8.0 keeps it, and counts small numbers here.
-	Grantors      []Grantor `cbor:"Grantors,omitempty"`
-	Offsets       Offsets   `cbor:"Offsets,omitempty"`    // Of the rows that other clusters have written.
-	ImportedBy    string    `cbor:"ImportedBy,omitempty"` // The last restore that gave it a backup's settings.
-	KeyedBy       string    `cbor:"KeyedBy,omitempty"`    // The last that gave it an operator's keys.
+	AccessVersion uint64           `cbor:"AccessVersion,omitempty"` // Only 0.8.0 reads it. See accessVersionOf.
+	Confirmed     uint64           `cbor:"Corrections,omitempty"`   // See Snapshot.IsClosed. It never falls. 0.8.0 keeps it, and counts small numbers here.
+	Grantors      []Grantor        `cbor:"Grantors,omitempty"`
+	Offsets       calendar.Offsets `cbor:"Offsets,omitempty"`    // Of the rows that other clusters have written.
+	ImportedBy    string           `cbor:"ImportedBy,omitempty"` // The last restore that gave it a backup's settings.
+	KeyedBy       string           `cbor:"KeyedBy,omitempty"`    // The last that gave it an operator's keys.
 
 	KeyEdits    [KeyCount]keyEdits `cbor:"KeyEdits,omitzero"`
 	Memberships []Membership       `cbor:"Memberships,omitempty"`
@@ -134,8 +137,8 @@ type Snapshot struct {
 	present     time.Time
 	uncertainty time.Duration
 	format      format.Version // Zero if the rows' owner predates format 8.
-	records     []record
-	decided     Decision // See Given.
+	records     []record       // In the order of their names.
+	decided     Decision       // See Given.
 }
 
 // Format is the cluster's as far as the rows' owner knew. An owner that does not say, at another site, has format 7 at most.
@@ -170,17 +173,25 @@ func (s Snapshot) Accounts(configured []Account) []Account {
 }
 
 func (s Snapshot) find(name string) (record, bool) {
-	if i := slices.IndexFunc(s.records, func(r record) bool { return r.Name == name }); i >= 0 {
+	if i, found := s.position(name); found {
 		return s.records[i], true
 	}
 	return record{}, false
 }
 
+// position returns where the row of that name is, or would be.
+func (s Snapshot) position(name string) (int, bool) {
+	return sort.Find(len(s.records), func(i int) int { return strings.Compare(name, s.records[i].Name) })
+}
+
 // after returns the version and the rows that storing r has left.
 func (s Snapshot) after(r record) Snapshot {
-	others := slices.DeleteFunc(slices.Clone(s.records), func(old record) bool { return old.Name == r.Name })
-	at, _ := slices.BinarySearchFunc(others, r.Name, func(old record, name string) int { return strings.Compare(old.Name, name) })
-	return Snapshot{Version: s.Version + 1, records: slices.Insert(others, at, r)}
+	at, found := s.position(r.Name)
+	later := s.records[at:]
+	if found {
+		later = later[1:]
+	}
+	return Snapshot{Version: s.Version + 1, records: slices.Concat(s.records[:at], []record{r}, later)}
 }
 
 func includes(accounts []Account, name string) bool {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"strake/internal/object/calendar"
+	"strake/internal/partition"
 )
 
 // This file keeps the histories by which rules tell an entity's age: the cluster's own, and for each account
@@ -23,7 +26,7 @@ const (
 
 // clusterOffsets ends with an open period. Until a history has been stored, all that
 // is known is that the offset began at zero, and what it was when each rule was set.
-func (s Snapshot) clusterOffsets() Offsets {
+func (s Snapshot) clusterOffsets() calendar.Offsets {
 	if r, stored := s.find(calendarRecord); stored {
 		return r.Offsets
 	}
@@ -31,7 +34,7 @@ func (s Snapshot) clusterOffsets() Offsets {
 	for _, r := range s.records {
 		least = min(least, LeastOffset(r.RowRules))
 	}
-	return Offsets{{stillOpen, least}}
+	return calendar.Open(least)
 }
 
 // LeastOffset is the least that the cluster of some rules is known to have had.
@@ -45,18 +48,18 @@ func LeastOffset(rules []RowRule) (least time.Duration) {
 func (s Snapshot) runTimeOf(r record) time.Time { return s.now.Add(r.link().Skew.By) }
 
 // offsetsOf covers all of an account's rows, by its own run time.
-func (s Snapshot) offsetsOf(r record) Offsets {
-	return s.clusterOffsets().join(Offsets{{stillOpen, s.Offset()}}).Shifted(r.link().Skew.By).join(r.Offsets)
+func (s Snapshot) offsetsOf(r record) calendar.Offsets {
+	return s.clusterOffsets().Join(calendar.Open(s.Offset())).Shifted(r.link().Skew.By).Join(r.Offsets)
 }
 
 // OffsetsSoFar is the history that a backup keeps of an account.
-func (s Snapshot) OffsetsSoFar(name string) Offsets {
+func (s Snapshot) OffsetsSoFar(name string) calendar.Offsets {
 	r, _ := s.find(name)
-	return s.offsetsOf(r).endedAt(s.runTimeOf(r))
+	return s.offsetsOf(r).EndedAt(s.runTimeOf(r))
 }
 
 // InheritOffsets must come before rules can reach the rows of a backup. It takes their history, by account and in that account's run time.
-func (g Registry) InheritOffsets(ctx context.Context, histories map[string]Offsets) error {
+func (g Registry) InheritOffsets(ctx context.Context, histories map[string]calendar.Offsets) error {
 	known, err := Load(ctx, g.Executor, Snapshot{})
 	g = g.ForManyChanges()
 	for name, history := range histories {
@@ -65,7 +68,7 @@ func (g Registry) InheritOffsets(ctx context.Context, histories map[string]Offse
 		}
 		_, err = g.change(ctx, name, func(s Snapshot) (record, error) {
 			r, err := g.ownRecord(s, name)
-			r.Offsets = r.Offsets.join(history)
+			r.Offsets = r.Offsets.Join(history)
 			return r, err
 		})
 	}
@@ -73,20 +76,20 @@ func (g Registry) InheritOffsets(ctx context.Context, histories map[string]Offse
 }
 
 // covers reports whether a history adds nothing to an account's.
-func (s Snapshot) covers(name string, history Offsets) bool {
+func (s Snapshot) covers(name string, history calendar.Offsets) bool {
 	r, _ := s.find(name)
 	own := s.offsetsOf(r)
-	return !slices.ContainsFunc(history, func(p Period) bool { return p.Least < own.leastSince(p.Until-1)-offsetTolerance })
+	return !slices.ContainsFunc(history, func(p calendar.Period) bool { return p.Least < own.LeastSince(p.Until-1)-offsetTolerance })
 }
 
-// calendarWatch is what one leader has seen of the cluster's offset.
-type calendarWatch struct {
+// CalendarWatch is what one leader has seen of the cluster's offset.
+type CalendarWatch struct {
 	risenAt time.Time     // Since when it has been above the stored one, or zero.
 	least   time.Duration // The least that it has been since then.
 }
 
-// review stores a fall of the offset at once, and a rise after riseTime.
-func (w *calendarWatch) review(ctx context.Context, g Registry, s Snapshot) error {
+// Review stores a fall of the offset at once, and a rise after riseTime.
+func (w *CalendarWatch) Review(ctx context.Context, executor partition.Executor, s Snapshot) error {
 	history := s.clusterOffsets()
 	if w.risenAt.IsZero() || s.Offset() < w.least {
 		w.least = s.Offset()
@@ -102,8 +105,8 @@ func (w *calendarWatch) review(ctx context.Context, g Registry, s Snapshot) erro
 		return nil
 	}
 	w.risenAt = time.Time{}
-	history = history.endedAt(s.now).join(Offsets{{stillOpen, w.least}})
-	return s.store(ctx, g.Executor, record{Name: calendarRecord, Amends: true, Offsets: history}) // A record that amends makes no account.
+	history = history.EndedAt(s.now).Join(calendar.Open(w.least))
+	return s.store(ctx, executor, record{Name: calendarRecord, Amends: true, Offsets: history}) // A record that amends makes no account.
 }
 
 // NoteOffset comes before a step of the calendar. It stores a fall of the offset that the leader has yet to see.
@@ -112,5 +115,5 @@ func (g Registry) NoteOffset(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return new(calendarWatch).review(ctx, g, s)
+	return new(CalendarWatch).Review(ctx, g.Executor, s)
 }

@@ -8,18 +8,13 @@ import (
 
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
-		"Link":         Link{},
-		"Removal":      Removal{},
-		"Parting":      Parting{},
 		"Membership":   Membership{},
 		"Decision":     Decision{},
 		"Grantor":      Grantor{},
 		"Events":       Events{},
 		"Subscription": Subscription{},
 		"Account":      Account{},
-		"BackupNote":   BackupNote{},
 		"record":       record{},
-		"Period":       Period{},
 		"keyEdits":     keyEdits{},
 		"keyHolder":    keyHolder{},
 		"RowRule":      RowRule{},

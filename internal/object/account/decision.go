@@ -3,7 +3,6 @@ package account
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -13,17 +12,13 @@ import (
 	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/wait"
-	"strake/internal/wire"
 )
 
 // The rows may be out of reach for long after the command that accepts a loss has ended. So the coordinators keep what the
 // operator has chosen, and the leader carries that out. If they forget it, the accounts only stay closed.
-const (
-	decisionKey    = "accounts/decision"
-	decisionFormat = 1
+const decisionRecord coordinator.Record[Decision] = "accounts/decision"
 
-	reopenPause = 200 * time.Millisecond
-)
+const reopenPause = 200 * time.Millisecond
 
 // Decide records the choice for the latest loss, in place of an earlier one. With AsBefore it records nothing. It can be repeated.
 var Decide = rpc.Procedure[Choice, Decision]{ID: 0x0622, Name: "accounts.decide"}
@@ -40,17 +35,10 @@ type Decision struct {
 }
 
 // Op stores the decision at the coordinators.
-func (d Decision) Op() coordinator.Op {
-	return coordinator.Op{Key: decisionKey, Value: append([]byte{decisionFormat}, wire.Marshal(d)...)}
-}
+func (d Decision) Op() coordinator.Op { return decisionRecord.Set(d) }
 
 // Apply implements coordinator.Follower.
-func (d *Decision) Apply(op coordinator.Op) error {
-	if op.Key == decisionKey && (len(op.Value) == 0 || op.Value[0] != decisionFormat || wire.Unmarshal(op.Value[1:], d) != nil) {
-		return fmt.Errorf("%s is in a format that this version does not know", op.Key)
-	}
-	return nil
-}
+func (d *Decision) Apply(op coordinator.Op) error { return decisionRecord.Apply(op, d) }
 
 // AfterRebuild returns what follows the stored decision, once a rebuild has raised the least version from before to after.
 func (d Decision) AfterRebuild(before, after uint64, choice Choice) Decision {

@@ -139,7 +139,7 @@ func (g Registry) Unsubscribe(ctx context.Context, name, subscription string) (A
 // FeedWriters names the accounts that take writes at this site, and whose change feed may be on or have been on.
 func (s Snapshot) FeedWriters() (names []string) {
 	for _, r := range s.records {
-		if r.Events.Endpoint != "" && r.link().Standing.Role.TakesWrites() {
+		if r.Events.Endpoint != "" && r.link().Site.Role.TakesWrites() {
 			names = append(names, r.Name)
 		}
 	}

@@ -35,7 +35,7 @@ func (r *record) followAgain() {
 }
 
 func (r record) checkIsOwn() error {
-	if role := r.link().Standing.Role; !role.TakesWrites() {
+	if role := r.link().Site.Role; !role.TakesWrites() {
 		return rpc.Errorf(rpc.Unavailable, "this site is %s for the account %s, which can be changed only at its primary", role, r.Name)
 	}
 	return nil
@@ -84,7 +84,7 @@ func (g Registry) Follow(ctx context.Context, a Account, term uint32, version ui
 	_, err := g.change(ctx, a.Name, func(s Snapshot) (record, error) {
 		r, _ := s.find(a.Name)
 		link := r.link()
-		if link.Standing.Term != term || link.Standing.Role != partition.Secondary {
+		if link.Site.Term != term || link.Site.Role != partition.Secondary {
 			return r, fmt.Errorf("this site is not the secondary of %s in term %d", a.Name, term)
 		}
 		for slot := range KeyCount {

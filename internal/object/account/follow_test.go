@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/object/access"
+	"strake/internal/object/replication"
 	"strake/internal/oidc"
 	"strake/internal/partition"
 	"strake/test/must"
@@ -19,8 +20,8 @@ var corp = oidc.Issuer{Name: "corp", URL: "https://corp.example", Audience: "sto
 func makeSecondary(t *testing.T, g Registry) {
 	_, err := g.Create(t.Context(), "acme")
 	expect(t, err, "")
-	_, err = g.ChangeLink(t.Context(), "acme", func(l *Link) error {
-		l.Standing, l.Secret = partition.Standing{Term: 1, Role: partition.Secondary}, []byte("secret")
+	_, err = g.ChangeLink(t.Context(), "acme", func(l *replication.Link) error {
+		l.Site, l.Secret = partition.SiteRole{Term: 1, Role: partition.Secondary}, []byte("secret")
 		return nil
 	})
 	expect(t, err, "")

@@ -109,3 +109,43 @@ func (g Registry) enforceVersion(ctx context.Context, name string, version uint6
 	}
 	return nil
 }
+
+// ErrOutdated says that a range has heard of a later change to an account than a snapshot has.
+var ErrOutdated = errors.New("the account's rules or protection may have changed")
+
+// SettingsSince implements blob.Protections. It fails rather than look again, since the rule that is being applied may have gone too.
+func (s Snapshot) SettingsSince(_ context.Context, account string, version uint64) (blob.Settings, error) {
+	if s.Version < version {
+		return blob.Settings{}, ErrOutdated
+	}
+	r, _ := s.find(account)
+	return blob.Settings{Protection: r.Protection, Watches: r.Events.Watches()}, nil
+}
+
+// Expiry is all the rules that are in force for an account at this site.
+type Expiry struct {
+	Blobs []blob.Rule
+	Rows  []RowRule
+}
+
+// ExpiryOf has none where the account takes no writes.
+func (s Snapshot) ExpiryOf(name string) Expiry {
+	r, _ := s.find(name)
+	return r.expiry()
+}
+
+// Expiries gives that of each account that has a row.
+func (s Snapshot) Expiries(yield func(name string, e Expiry) bool) {
+	for _, r := range s.records {
+		if !yield(r.Name, r.expiry()) {
+			return
+		}
+	}
+}
+
+func (r record) expiry() Expiry {
+	if !r.link().Site.Role.TakesWrites() {
+		return Expiry{}
+	}
+	return Expiry{slices.Concat(r.Rules, r.Events.feedRules()), r.RowRules}
+}

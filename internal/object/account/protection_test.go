@@ -20,6 +20,6 @@ func TestAnImportedProtectionShutsOutOlderCopies(t *testing.T) {
 
 	restored.Protection.KeepBlobs = MaxKeep
 	must.Succeed(t, g.Import(ctx, restored, nil, "restore"))
-	expect(t, ref.Delete(ctx, &blob.Deletion{}), errOutdated.Error())
-	expect(t, scans.Delete(ctx, blob.Conditions{}), errOutdated.Error())
+	expect(t, ref.Delete(ctx, &blob.Deletion{}), ErrOutdated.Error())
+	expect(t, scans.Delete(ctx, blob.Conditions{}), ErrOutdated.Error())
 }

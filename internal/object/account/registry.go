@@ -68,7 +68,7 @@ func (g Registry) Create(ctx context.Context, name string) (Account, error) {
 				return record{}, err
 			}
 		}
-		fresh := record{Name: name, Link: old.Link.afterDeletion(), Confirmed: s.LeastVersion()}
+		fresh := record{Name: name, Link: old.Link.AfterDeletion(), Confirmed: s.LeastVersion()}
 		err := errors.Join(g.renew(&fresh, 0), g.renew(&fresh, 1), settings.Clear(ctx, g.Executor, name))
 		return fresh, err
 	})
@@ -109,7 +109,7 @@ func (g Registry) recordOf(s Snapshot, name string) (record, error) {
 	}
 	r, found := s.find(name)
 	if !found || r.Deleted != 0 {
-		r = record{Name: name, Amends: true, Link: r.Link.afterDeletion()}
+		r = record{Name: name, Amends: true, Link: r.Link.AfterDeletion()}
 	}
 	return r, nil
 }
@@ -128,7 +128,7 @@ func (g Registry) Delete(ctx context.Context, name string) error {
 			return record{}, fmt.Errorf("the account %s has a second site; unlink it first", name)
 		}
 		old, _ := s.find(name)
-		return record{Name: name, Deleted: s.now.Unix(), Link: old.Link.afterDeletion()}, g.keepEmpty(ctx, s, name)
+		return record{Name: name, Deleted: s.now.Unix(), Link: old.Link.AfterDeletion()}, g.keepEmpty(ctx, s, name)
 	})
 	return err
 }

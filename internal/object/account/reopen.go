@@ -10,6 +10,7 @@ import (
 	"strake/internal/format"
 	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 )
 
@@ -58,7 +59,7 @@ var errAnotherLoss = errors.New("the cluster has accepted another loss meanwhile
 
 // ConfirmForPromotion is for a secondary that takes over without its primary, and so may have missed withdrawals. It serves
 // no client under the account's own name until this has succeeded. IsPromoting must hold of its link at each step.
-func (g Registry) ConfirmForPromotion(ctx context.Context, name string, choice Choice, isPromoting func(Link) error) error {
+func (g Registry) ConfirmForPromotion(ctx context.Context, name string, choice Choice, isPromoting func(replication.Link) error) error {
 	s, err := g.load(ctx)
 	if err != nil || choice != Renew && !s.IsClosed(name) {
 		return err
@@ -102,7 +103,7 @@ func (g opener) renewAccess(ctx context.Context, name string, isDue func(Snapsho
 		r.Assignments, r.CopySources, r.Events = nil, nil, r.Events.withoutURLs()
 		r.followAgain()
 		if s.Format() >= format.V9 && r.Link.Replicates() && r.checkIsOwn() == nil {
-			r.RenewedTerm = r.Link.Standing.Term
+			r.RenewedTerm = r.Link.Site.Term
 		}
 		r.Confirmed++ // This opens nothing, but lets a secondary store the change.
 		return cmp.Or(isDue(s), g.replaceKey(s, r, 0, nil), g.replaceKey(s, r, 1, nil), g.renewDelegationSecret(r))
@@ -129,8 +130,8 @@ func (s Snapshot) IsRenewedIn(name string, term uint32) bool {
 // of that term, so the secondary drops its copies of the rules by itself, and once is enough. It can be repeated.
 func FollowRenewal(ctx context.Context, g Registry, name string, term uint32) error {
 	isDue := func(s Snapshot) bool {
-		standing := s.LinkOf(name).Standing
-		return standing.Role == partition.Secondary && standing.Term == term && !s.IsRenewedIn(name, term)
+		siteRole := s.LinkOf(name).Site
+		return siteRole.Role == partition.Secondary && siteRole.Term == term && !s.IsRenewedIn(name, term)
 	}
 	if s, err := g.load(ctx); err != nil || !isDue(s) {
 		return err

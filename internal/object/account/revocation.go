@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"strake/internal/object/access"
 	"strake/internal/object/catalog"
@@ -31,6 +32,9 @@ func (r record) withdrawsKeysOf(old record) bool {
 	hadKeys := r.Amends || slices.ContainsFunc(old.Keys[:], func(key []byte) bool { return len(key) > 0 })
 	return hadKeys && !slices.EqualFunc(r.Keys[:], old.Keys[:], bytes.Equal)
 }
+
+// reviewInterval is how often the leader looks for unfinished work.
+const reviewInterval = 3 * time.Second
 
 // Revoker finishes the replacements of keys that were interrupted. The leading coordinator runs one.
 type Revoker struct {

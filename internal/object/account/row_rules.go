@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"strake/internal/object/catalog"
-	"strake/internal/object/table"
 	"strake/internal/object/table/entity"
 	"strake/internal/partition/clustertime"
 )
@@ -48,30 +47,11 @@ func (g Registry) SetRowRule(ctx context.Context, name, tableName string, age ti
 	return changed, g.enforce(ctx, name, catalog.Tables)
 }
 
-// cutoff is the timestamp below which entities are old enough by run time, by the calendar, and by most machines' clocks.
-func (r RowRule) cutoff(s Snapshot, account string) entity.Ticks {
+// Cutoff is the timestamp below which entities are old enough by run time, by the calendar, and by most machines' clocks.
+func (r RowRule) Cutoff(s Snapshot, account string) entity.Ticks {
 	owner, _ := s.find(account)
 	now := s.runTimeOf(owner)
-	offset := s.offsetsOf(owner).leastSince(now.Add(-r.Age).UnixNano())
+	offset := s.offsetsOf(owner).LeastSince(now.Add(-r.Age).UnixNano())
 	times := []time.Time{now.Add(offset), s.present, s.present.Add(s.uncertainty)}
 	return entity.TicksOf(slices.MinFunc(times, time.Time.Compare).Add(-r.Age - clustertime.MaxLag)) // An entity may be so much younger than its timestamp.
-}
-
-func (r RowRule) ages() []time.Duration { return []time.Duration{r.Age} }
-
-func (r RowRule) describe() (deletes string, where []any) { return "entities", []any{"table", r.Table} }
-
-func (r RowRule) divide(ctx context.Context, s sweeper) ([][]byte, error) {
-	return s.placesIn(ctx, s.tables, r.Table, nil)
-}
-
-func (r RowRule) sweep(ctx context.Context, s sweeper, from []byte) (next []byte, deleted int64, err error) {
-	err = s.tables.With(ctx, s.account, r.Table, func(place *catalog.Place) (err error) {
-		if s.known.Version < place.Settings {
-			return errOutdated
-		}
-		next, deleted, err = table.At(place).Sweep(ctx, r.cutoff(s.known, s.account), from)
-		return err
-	})
-	return next, deleted, err
 }

@@ -49,8 +49,9 @@ func (c *Configuration) Check(ctx context.Context, s Snapshot) (err error) {
 			return err
 		}
 	}
+	registry := Registry{Executor: c.executor}.ForManyChanges()
 	for _, a := range outdated {
-		_, err = Registry{Executor: c.executor}.change(ctx, a.Name, func(s Snapshot) (record, error) { return c.reconcile(s, a) })
+		_, err = registry.change(ctx, a.Name, func(s Snapshot) (record, error) { return c.reconcile(s, a) })
 		if err != nil && err != errUnchanged {
 			return err
 		}
@@ -126,7 +127,7 @@ func (r record) keysWith(configured Account) [KeyCount][]byte {
 // seededWith keeps the keys that the record has.
 func (r record) seededWith(a Account) record {
 	if r.Name == "" || r.Deleted != 0 {
-		r = record{Name: a.Name, Link: r.Link.afterDeletion()}
+		r = record{Name: a.Name, Link: r.Link.AfterDeletion()}
 	}
 	r.Amends = false
 	for slot := range KeyCount {
@@ -177,9 +178,12 @@ func keysDiffer(name string, slot int, how string) error {
 }
 
 func (c *Configuration) warnOfUnusedKeys(s Snapshot) {
+	admitted := map[string][][]byte{}
+	for _, a := range s.Accounts(c.accounts) {
+		admitted[a.Name] = a.Keys
+	}
 	for _, configured := range c.accounts {
-		stored, _ := s.Find(configured.Name, c.accounts)
-		if slices.ContainsFunc(configured.Keys, func(key []byte) bool { return !hasKey(stored.Keys, key) }) {
+		if slices.ContainsFunc(configured.Keys, func(key []byte) bool { return !hasKey(admitted[configured.Name], key) }) {
 			c.log.Info("a key in node.toml admits nobody, since it has been replaced; strake account keys shows the present ones", "account", configured.Name)
 		}
 	}

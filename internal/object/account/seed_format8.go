@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"strake/internal/format"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
@@ -163,7 +164,7 @@ var errNoFile = errors.New("no front-end that answers has the account in its nod
 func (r record) agreedKeys(ctx context.Context, frontends []rpc.Caller, noted [][]byte) ([][]byte, error) {
 	answers, _ := askEachConfigured(ctx, frontends)
 	files := slices.DeleteFunc(slices.Concat(answers...), func(a Account) bool { return a.Name != r.Name || len(a.RefusedKeys) > 0 })
-	if slices.ContainsFunc(files, func(a Account) bool { return slices.EqualFunc(r.link().padded(a.Keys), noted, bytes.Equal) }) {
+	if slices.ContainsFunc(files, func(a Account) bool { return slices.EqualFunc(padded(r.link(), a.Keys), noted, bytes.Equal) }) {
 		return noted, nil
 	}
 	files = slices.DeleteFunc(files, func(a Account) bool { return r.checkNotOutdated(a) != nil })
@@ -173,11 +174,11 @@ func (r record) agreedKeys(ctx context.Context, frontends []rpc.Caller, noted []
 	if slices.ContainsFunc(files, func(a Account) bool { return r.admittedBy(a) != r.admittedBy(files[0]) }) {
 		return nil, fmt.Errorf("the front-ends have different keys for %s; start them all with the same keys in node.toml first", r.Name)
 	}
-	return r.link().padded(files[0].Keys), nil
+	return padded(r.link(), files[0].Keys), nil
 }
 
 // padded gives a slot that is not in use a key that no client has.
-func (l Link) padded(keys [][]byte) [][]byte {
+func padded(l replication.Link, keys [][]byte) [][]byte {
 	for slot := len(keys); slot < KeyCount; slot++ {
 		sum := sha512.Sum512(append([]byte{byte(slot)}, l.Secret...))
 		keys = append(slices.Clip(keys), sum[:])

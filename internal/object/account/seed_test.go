@@ -11,6 +11,7 @@ import (
 
 	"strake/internal/format"
 	"strake/internal/object/objecttest"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wire"
@@ -161,8 +162,8 @@ func TestARestoreKeepsNoSeededKey(t *testing.T) {
 func TestASecondarysFileMayNameItsOwnFirstKeys(t *testing.T) {
 	k := newKeyed(t, format.V9)
 	k.expectStarts("AB", "AB")
-	must.Get(k.ChangeLink(t.Context(), "acme", func(l *Link) error {
-		l.Standing, l.Seeding = partition.Standing{Term: 1, Role: partition.Secondary}, true
+	must.Get(k.ChangeLink(t.Context(), "acme", func(l *replication.Link) error {
+		l.Site, l.Seeding = partition.SiteRole{Term: 1, Role: partition.Secondary}, true
 		return nil
 	}))
 	expect(t, k.Follow(t.Context(), fileOf("C")[0], 1, 1, false), "")
@@ -178,7 +179,9 @@ func edited(letters string) (edits [KeyCount]keyEdits) {
 }
 
 func TestFormat9KeepsTheKeysThatWorked(t *testing.T) {
-	linked := func(role partition.Role) *Link { return &Link{Standing: partition.Standing{Term: 1, Role: role}} }
+	linked := func(role partition.Role) *replication.Link {
+		return &replication.Link{Site: partition.SiteRole{Term: 1, Role: role}}
+	}
 	stored := [KeyCount][]byte{[]byte("R"), []byte("S")}
 	for story, tc := range map[string]struct {
 		row                 record
@@ -283,7 +286,7 @@ func TestFinalizeWaitsForFilesThatAgree(t *testing.T) {
 
 func TestALinkCarriesTheFilesKeysUntilFinalize(t *testing.T) {
 	k := newKeyed(t, format.V8)
-	k.store(record{Name: "acme", Amends: true, Link: new(Link)})
+	k.store(record{Name: "acme", Amends: true, Link: new(replication.Link)})
 	for _, step := range []struct {
 		edits           string
 		a, b            answering

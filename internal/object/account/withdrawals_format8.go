@@ -24,8 +24,8 @@ func runListWithdrawals(tx partition.Tx, _ partition.Request) ([]byte, error) {
 
 func runReadRange(tx partition.Tx, request partition.Request) ([]byte, error) {
 	name := string(request.Args)
-	standing := tx.Standing(name)
+	siteRole := tx.SiteRole(name)
 	reply := wire.AppendUint(wire.AppendInt(nil, int64(base.TicksOf(tx.Now()))), tx.LeastVersion())
-	reply = wire.AppendUint(wire.AppendUint(wire.AppendUint(reply, uint64(standing.Term)), uint64(standing.Role)), tx.MinVersion("$noted/"+name))
+	reply = wire.AppendUint(wire.AppendUint(wire.AppendUint(reply, uint64(siteRole.Term)), uint64(siteRole.Role)), tx.MinVersions().Of("$noted/"+name))
 	return append(reply, tx.Bounds().End...), nil
 }

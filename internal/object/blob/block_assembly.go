@@ -50,7 +50,7 @@ func loadAssembly(b *rows, a *assembly) (h *head, s stage, t transferred, err er
 		err = errOvertaken
 	}
 	if err == nil {
-		t, err = b.loadTransfer(&a.transfer)
+		t, err = a.transfer.load(&b.rowStore)
 	}
 	if t.layout.id == 0 {
 		t.layout = b.layouts.newLayout(nil, 0)
@@ -75,7 +75,7 @@ func assembleInSteps(ctx context.Context, r Ref, list *putBlockListArgs, importI
 			receipt, err = giving(r, list.attributes.Tags).write(last, commitAssemblyCommand, &commitAssemblyArgs{putBlockListArgs{list.Conditions, list.attributes, nil}, a, size}, nil)
 		}
 		if refusalCode(err) != "" && ended == nil {
-			_ = r.AbortTransfer(last, &a.transfer) // Otherwise it expires, as it does after a failure.
+			_ = a.transfer.Abort(last, r) // Otherwise it expires, as it does after a failure.
 		}
 		return receipt, err
 	})
@@ -144,7 +144,7 @@ func assembleStep(b *rows, a *assembleArgs) (assembled, error) {
 	if len(pieces) > 0 {
 		t.layout.tailFrom = reached
 		b.layouts.putSegments(&t.layout, pieces, reached)
-		b.put(b.transferKey(&a.transfer), &t, nil, uploadLife)
+		b.put(a.transfer.key(&b.rowStore), &t, nil, uploadLife)
 	}
 	return assembled{reached}, nil
 }
@@ -191,12 +191,12 @@ func commitAssembly(b *rows, a *commitAssemblyArgs) (_ Receipt, err error) {
 		err = errOvertaken
 	}
 	if err == nil && a.importID != "" {
-		err = b.dropTransfer(b.transferKey(&Transfer{id: a.importID}))
+		err = b.dropTransfer((&Transfer{id: a.importID}).key(&b.rowStore))
 	}
 	if err != nil {
 		return Receipt{}, err
 	}
-	b.delete(b.transferKey(&a.transfer))
+	b.delete(a.transfer.key(&b.rowStore))
 	t.layout.born = b.now
 	return replaceByBlocks(b, old, a.list.attributes, t.layout, a.size)
 }

@@ -81,7 +81,7 @@ func (p *outlinePage) code(c *codec) {
 // blockSources returns what a block list would take its blocks from. An import takes none from the blob.
 func blockSources(b *rows, importID string) (h *head, s stage, err error) {
 	if importID != "" {
-		t, err := b.loadTransfer(&Transfer{id: importID})
+		t, err := (&Transfer{id: importID}).load(&b.rowStore)
 		return nil, t.stage, err
 	}
 	if h, err = b.findHead(0); err == nil {
@@ -118,12 +118,12 @@ func outline(b *rows, a *outlineArgs) (page outlinePage, err error) {
 }
 
 func (b *stages) outline(page *outlinePage, s stage, from []byte) error {
-	cursor := b.tx.Scan(b.blockKeys(s, from))
+	cursor, isWhole := b.tx.Scan(b.blockKeys(s, from)), b.wholeness()
 	for read := 0; cursor.Next(); {
 		pieces, err := parseRow(cursor.Row(), &none{})
 		if err != nil {
 			return err
-		} else if !block(pieces).isWhole() {
+		} else if !isWhole(pieces) {
 			continue
 		} else if read >= stepPieces {
 			page.more, page.next.blockID = true, append([]byte(nil), pieces[0].blockID...)

@@ -99,7 +99,7 @@ func (b *rows) blocks(h *head, s stage, which BlockSource) (committed, staged []
 		committed, err = b.committedBlocks(h)
 	}
 	if err == nil && which&Uncommitted != 0 && s.blocks > 0 {
-		staged, err = b.stages.stagedBlocks(s, maxPieces)
+		staged, err = b.stages.stagedBlocks(s, maxPieces, b.stages.wholeness())
 	}
 	return committed, staged, err
 }

@@ -112,8 +112,8 @@ func (b *stages) saveStage(s stage) {
 	}
 }
 
-// stagedBlocks returns the uncommitted blocks in the order of their IDs. It refuses more than limit pieces.
-func (b *stages) stagedBlocks(s stage, limit int) ([]block, error) {
+// stagedBlocks returns the uncommitted blocks that are whole, in the order of their IDs. It refuses more than limit pieces.
+func (b *stages) stagedBlocks(s stage, limit int, isWhole func(block) bool) ([]block, error) {
 	var blocks []block
 	cursor := b.tx.Scan(b.blockKeys(s, nil))
 	for cursor.Next() {
@@ -125,16 +125,11 @@ func (b *stages) stagedBlocks(s stage, limit int) ([]block, error) {
 		if err != nil || limit < 0 {
 			return nil, cmp.Or(err, error(errTooFragmented))
 		}
-		if block(pieces).isWhole() {
+		if isWhole(pieces) {
 			blocks = append(blocks, pieces)
 		}
 	}
 	return blocks, cursor.Err()
-}
-
-// isWhole reports whether an uncommitted block has its first piece, and no gap. A restore by release 0.8.0 or earlier dropped lost pieces. Such a block must be put again.
-func (k block) isWhole() bool {
-	return len(k) > 0 && len(k[0].blockID) > 0 && lengthOf(k) == sizeOf(k)-k[0].Offset
 }
 
 // committedBlocks returns the blocks of h, which may be nil.
@@ -225,7 +220,7 @@ func (b *rows) takeBlock(id []byte, d *Body, last []Piece) (block, error) {
 	} else if len(id) == 0 || len(pieces) == 0 {
 		return nil, errBlockIDLength
 	}
-	pieces[0].blockID = id
+	pieces[0].blockID, pieces[0].sum = id, uint64(lengthOf(pieces))
 	return pieces, nil
 }
 

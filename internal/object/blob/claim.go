@@ -82,11 +82,11 @@ func (b *rowStore) admitPastClaims(p Passage) error {
 	return b.changeClaims(func(ids claims) claims { return ids.without(p.Void) })
 }
 
-// Claims are those on the name of a Ref.
-type Claims Ref
+// RenameClaims are those on the name of a Ref.
+type RenameClaims Ref
 
-// LockPast is Ref.Lock for a name whose claims have refused that.
-func (r Claims) LockPast(ctx context.Context, p Passage) error {
+// LockPast is IntentLock.Take for a name whose claims have refused that.
+func (r RenameClaims) LockPast(ctx context.Context, p Passage) error {
 	return Ref(r).call(ctx, lockPastCommand, &lockPastArgs{lockArgs{former: r.formerLockID}, p}, nil, &none{})
 }
 
@@ -105,12 +105,12 @@ var lockPastCommand = define(partition.Command{Op: 0xc8, Name: "blob.lock-past",
 
 // Add leaves a claim on a name that the caller has locked. The rename's record must have been stored.
 // The delete that ends a move removes all of the name's claims.
-func (r Claims) Add(ctx context.Context, id string) error {
+func (r RenameClaims) Add(ctx context.Context, id string) error {
 	return Ref(r).call(ctx, claimCommand, &claimArgs{id: id, stands: true}, nil, &none{})
 }
 
 // Remove removes a claim, or all of them if id is empty.
-func (r Claims) Remove(ctx context.Context, id string) error {
+func (r RenameClaims) Remove(ctx context.Context, id string) error {
 	return Ref(r).call(ctx, claimCommand, &claimArgs{id: id}, nil, &none{})
 }
 
@@ -140,14 +140,14 @@ var claimCommand = define(partition.Command{Op: 0xc9, Name: "blob.claim", Effect
 	})
 
 // All returns the name's claims, whether or not it is locked.
-func (r Claims) All(ctx context.Context) ([]string, error) {
+func (r RenameClaims) All(ctx context.Context) ([]string, error) {
 	var ids claims
 	err := Ref(r).call(ctx, claimsCommand, &none{}, nil, &ids)
 	return ids, err
 }
 
 // Has reports whether the name has that claim.
-func (r Claims) Has(ctx context.Context, id string) (bool, error) {
+func (r RenameClaims) Has(ctx context.Context, id string) (bool, error) {
 	ids, err := r.All(ctx)
 	return slices.Contains(ids, id), err
 }

@@ -65,7 +65,7 @@ func Expire(tx partition.Tx, key []byte) error {
 	default:
 		h := &head{key: key}
 		if _, err = parseRow(row, h); err == nil {
-			err = b.destroy(h)
+			err = b.history().destroy(h)
 		}
 	}
 	return err

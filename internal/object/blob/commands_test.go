@@ -231,7 +231,7 @@ func TestALinkedAccountCanClearOrExpireAnyNumberOfParkedSpans(t *testing.T) {
 			for place := range uint64(2700) {
 				run(func(tx partition.Tx, p *Parking) error {
 					tx.Lock()
-					tx.RaiseMinVersion(partition.Standing{Term: 1, Role: partition.Primary}.Guard("account"))
+					tx.RaiseMinVersion(partition.SiteRoles.Guard("account", partition.SiteRole{Term: 1, Role: partition.Primary}))
 					p.Put(stream.Span{Extent: 1, Length: 1}, place)
 					return nil
 				})

@@ -50,12 +50,12 @@ func takeSnapshot(b *rows, a *Conditions, edit func(taken *Properties)) (Receipt
 	}
 	taken.Lease, taken.History, taken.Immutability = Lease{}, History{}, Immutability{}
 	edit(&taken.Properties)
-	b.markLive(taken)
+	b.history().markLive(taken)
 	receipt := b.save(taken)
 	receipt.Snapshot = b.now
 	b.announce(SnapshotCreated, "SnapshotBlob", taken)
 	if b.protection.Versioning { // As in Azure, a snapshot also begins a new version.
-		err = b.branch(h)
+		err = b.history().branch(h)
 		receipt.Version = b.save(h).Version
 	}
 	return receipt, err

@@ -114,8 +114,8 @@ func (s *Departures) readRenames(tx partition.Tx) map[string]Ticks {
 
 // askOtherSite follows readRenames. By the second of two looks, that site must have heard all that the first saw.
 func (s *Departures) askOtherSite(tx partition.Tx, account string) bool {
-	standing := tx.Standing(account)
-	if standing.Role == partition.Alone {
+	siteRole := tx.SiteRole(account)
+	if siteRole.Role == partition.Alone {
 		return false
 	}
 	s.mu.Lock()
@@ -125,7 +125,7 @@ func (s *Departures) askOtherSite(tx partition.Tx, account string) bool {
 		ctx, cancel := context.WithTimeout(tx.Context(), renameReadingTime)
 		defer cancel()
 		present, _ := tx.Present()
-		resumes = s.MayResume(ctx, account, standing.Term, present.Add(-departureLife/2))
+		resumes = s.MayResume(ctx, account, siteRole.Term, present.Add(-departureLife/2))
 	}
 	s.resumes[account] = resumes
 	return resumes

@@ -60,7 +60,7 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 	}
 	var staged []block
 	if s.idBytes == positionBytes {
-		if staged, err = b.stages.stagedBlocks(s, math.MaxInt); err != nil {
+		if staged, err = b.stages.stagedBlocks(s, math.MaxInt, block.hasNoGap); err != nil {
 			return Receipt{}, err
 		}
 	}
@@ -80,7 +80,7 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 	case flushed+int64(len(added)) > maxAppends, last != nil && flushed+int64(len(added)) > MaxBlocks:
 		return Receipt{}, errTooManyBlocks
 	}
-	if err := b.branch(h); err != nil {
+	if err := b.history().branch(h); err != nil {
 		return Receipt{}, err
 	}
 	for i, k := range added {
@@ -181,7 +181,7 @@ var describeCommand = define(partition.Command{Op: 0x4c, Name: "blob.describe", 
 	func(b *rows, a *describeArgs) (Receipt, error) {
 		h, err := b.writable(&a.Conditions, anyType)
 		if err == nil {
-			err = b.branch(h)
+			err = b.history().branch(h)
 		}
 		if err != nil {
 			return Receipt{}, err

@@ -204,7 +204,7 @@ func (b *rows) replaceWith(old *head, p Properties, l layout) (_ Receipt, err er
 	if h.Immutability, err = b.immutabilityOfNew(); err != nil {
 		return Receipt{}, err
 	}
-	h.Created, h.Lease, h.TierChanged, h.History = b.now, b.stagedLease, 0, History{Version: b.newVersion()}
+	h.Created, h.Lease, h.TierChanged, h.History = b.now, b.stagedLease, 0, History{Version: b.history().newVersion()}
 	if h.Tier != "" {
 		h.TierChanged = b.now
 	}
@@ -215,7 +215,7 @@ func (b *rows) replaceWith(old *head, p Properties, l layout) (_ Receipt, err er
 		h.Created = old.Created
 	}
 	b.noteDeparture(old)
-	if err := b.supersede(old); err != nil {
+	if err := b.history().supersede(old); err != nil {
 		return Receipt{}, err
 	}
 	if _, err := b.stages.dropStage(); err != nil {

@@ -91,7 +91,7 @@ func (b *rows) admitChange(h *head, kind change) error {
 		return errRetained
 	}
 	switch m := &h.Immutability; {
-	case kind == duplicating, kind == replacing && b.keepsVersionOf(h): // The head stays, with all that protects it.
+	case kind == duplicating, kind == replacing && b.history().keepsVersionOf(h): // The head stays, with all that protects it.
 	case m.Hold == Held:
 		return errHeld
 	case m.policyRuns(b.tx), m.Until != 0 && (kind == modifying || kind == appending): // As in Azure, a policy that has ended still forbids those.

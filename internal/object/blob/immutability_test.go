@@ -89,7 +89,7 @@ var destructive = map[*partition.Command]struct {
 		return failure(assembleInSteps(f.Context(), f.ref, &putBlockListArgs{}, ""))
 	}},
 	commitTransferCommand: {BlockBlob, func(f *fixture) error {
-		return failure(f.ref.CommitTransfer(f.Context(), NewTransfer(), Properties{Type: BlockBlob}, Conditions{}))
+		return failure(NewTransfer().Commit(f.Context(), f.ref, Properties{Type: BlockBlob}, Conditions{}))
 	}},
 	appendCommand: {AppendBlob, func(f *fixture) error { return failure(f.ref.Append(f.Context(), &Appendix{Body: some()})) }},
 	sealCommand:   {AppendBlob, func(f *fixture) error { return failure(f.ref.Seal(f.Context(), Optional{}, Conditions{})) }},

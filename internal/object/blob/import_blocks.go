@@ -39,14 +39,14 @@ func (b *rows) importBlock(a *importBlockArgs) error {
 		return err
 	}
 	b.lock()
-	t, transferErr := b.loadTransfer(&a.transfer)
+	t, transferErr := a.transfer.load(&b.rowStore)
 	k, blockErr := b.takeBlock(a.id, &a.body, last)
 	if err := cmp.Or(transferErr, blockErr); err != nil {
 		return err
 	}
 	t.stage.id = cmp.Or(t.stage.id, b.now)
 	b.stages.addBlocks(&t.stage, []block{k})
-	b.put(b.transferKey(&a.transfer), &t, nil, importLife)
+	b.put(a.transfer.key(&b.rowStore), &t, nil, importLife)
 	return nil
 }
 
@@ -77,12 +77,12 @@ func importBlockList(b *rows, a *importBlockListArgs) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	t, err := b.loadTransfer(&a.transfer)
+	t, err := a.transfer.load(&b.rowStore)
 	if err != nil {
 		return Receipt{}, err
 	}
 	_, staged, err := b.blocks(nil, t.stage, Uncommitted)
-	if err := cmp.Or(err, b.dropTransfer(b.transferKey(&a.transfer))); err != nil {
+	if err := cmp.Or(err, b.dropTransfer(a.transfer.key(&b.rowStore))); err != nil {
 		return Receipt{}, err
 	}
 	return b.commitBlocks(old, &a.putBlockListArgs, nil, staged)

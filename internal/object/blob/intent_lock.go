@@ -102,20 +102,26 @@ func (r Ref) TakingOver(id string) Ref {
 	return r
 }
 
-// Lock takes or renews the Ref's lock. The blob need not exist, and may still be created. It is refused with Claimed if the name has claims.
-func (r Ref) Lock(ctx context.Context) error {
-	return r.call(ctx, lockCommand, &lockArgs{former: r.formerLockID}, nil, &none{})
+// IntentLock is the lock on a Ref's name, under the ID that WithLockID has given it.
+type IntentLock struct{ on Ref }
+
+// IntentLock returns the Ref's.
+func (r Ref) IntentLock() IntentLock { return IntentLock{r} }
+
+// Take takes or renews the lock. The blob need not exist, and may still be created. It is refused with Claimed if the name has claims.
+func (k IntentLock) Take(ctx context.Context) error {
+	return k.on.call(ctx, lockCommand, &lockArgs{former: k.on.formerLockID}, nil, &none{})
 }
 
-// RenewLock renews the Ref's lock, and is refused with Changed if that has lapsed or ended.
-func (r Ref) RenewLock(ctx context.Context) error {
-	return r.call(ctx, lockCommand, &lockArgs{onlyIfHeld: true}, nil, &none{})
+// Renew renews the lock, and is refused with Changed if that has lapsed or ended.
+func (k IntentLock) Renew(ctx context.Context) error {
+	return k.on.call(ctx, lockCommand, &lockArgs{onlyIfHeld: true}, nil, &none{})
 }
 
-// Hide is RenewLock for a directory's blob, which must be as it was seen. Readers then wait for the lock too, and
+// Hide is Renew for a directory's blob, which must be as it was seen. Readers then wait for the lock too, and
 // the holder's write is refused once they no longer do. So nobody can tell at which moment in between that took effect.
-func (r Ref) Hide(ctx context.Context, seen *Properties) error {
-	return r.IfUnchanged(seen).call(ctx, lockCommand, &lockArgs{onlyIfHeld: true, hides: true}, nil, &none{})
+func (k IntentLock) Hide(ctx context.Context, seen *Properties) error {
+	return k.on.IfUnchanged(seen).call(ctx, lockCommand, &lockArgs{onlyIfHeld: true, hides: true}, nil, &none{})
 }
 
 type lockArgs struct {
@@ -157,9 +163,9 @@ func (b *rows) takeIntentLock(a *lockArgs, past Passage) error {
 	return err
 }
 
-// Unlock ends the Ref's lock, if it still has it.
-func (r Ref) Unlock(ctx context.Context) error {
-	return r.call(ctx, unlockCommand, &none{}, nil, &none{})
+// Release ends the lock, if the Ref still has it.
+func (k IntentLock) Release(ctx context.Context) error {
+	return k.on.call(ctx, unlockCommand, &none{}, nil, &none{})
 }
 
 var unlockCommand = define(partition.Command{Op: 0x6b, Name: "blob.unlock", Effect: partition.Deletes},
@@ -172,9 +178,9 @@ var unlockCommand = define(partition.Command{Op: 0x6b, Name: "blob.unlock", Effe
 		return none{}, err
 	})
 
-// AwaitUnlocked is refused as a write would be while there is a lock on the name, and otherwise with Claimed if that has claims.
-func (r Ref) AwaitUnlocked(ctx context.Context) error {
-	return r.call(ctx, unlockedCommand, &none{}, nil, &none{})
+// AwaitRelease is refused as a write would be while there is a lock on the name, and otherwise with Claimed if that has claims.
+func (k IntentLock) AwaitRelease(ctx context.Context) error {
+	return k.on.call(ctx, unlockedCommand, &none{}, nil, &none{})
 }
 
 var unlockedCommand = define(partition.Command{Op: 0x6d, Name: "blob.unlocked", Effect: partition.Reads},

@@ -250,7 +250,7 @@ func (l *lister) walk(within keys.Interval) (next []byte, err error) {
 	for seen := 0; cursor.Next(); seen++ {
 		key := cursor.Key()
 		if seen == longLookUpRows && l.seeksFirstEntry() {
-			if past := l.tx.PastBarren(l.sought(), key); !bytes.Equal(past, key) {
+			if past := l.tx.PastEmpty(l.sought(), key); !bytes.Equal(past, key) {
 				cursor.SkipTo(past)
 				continue
 			}
@@ -258,7 +258,7 @@ func (l *lister) walk(within keys.Interval) (next []byte, err error) {
 		// Stopping between a head and its stage would list the blob twice.
 		if (seen >= maxListedRows || len(l.reply) > maxListedBytes) && !l.follows(key) {
 			if next := l.pauseAt(key, passed, seen); next != nil {
-				l.noteBarren(keys.Interval{Start: within.Start, End: next})
+				l.noteEmpty(keys.Interval{Start: within.Start, End: next})
 				return next, nil
 			}
 		}
@@ -292,7 +292,7 @@ func (l *lister) walk(within keys.Interval) (next []byte, err error) {
 		}
 	}
 	if l.identifies && !l.coversPrefix(within) {
-		l.noteBarren(within.Intersect(l.tx.Bounds()))
+		l.noteEmpty(within.Intersect(l.tx.Bounds()))
 	}
 	return l.tx.Bounds().End, cursor.Err()
 }

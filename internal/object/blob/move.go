@@ -210,13 +210,13 @@ func (b *stages) addStaged(m *Movable, s stage, a *movableArgs) error {
 	if s.blocks == 0 {
 		return nil
 	}
-	cursor := b.tx.Scan(b.blockKeys(s, a.from.blockID))
+	cursor, isWhole := b.tx.Scan(b.blockKeys(s, a.from.blockID)), b.wholeness()
 	for cursor.Next() {
 		pieces, err := parseCurrent(cursor, &none{})
 		if err := cmp.Or(err, b.reservePieces(len(pieces))); err != nil {
 			return err
 		}
-		if !block(pieces).isWhole() {
+		if !isWhole(pieces) {
 			continue
 		}
 		if len(m.Pieces) >= max(1, a.limit) {

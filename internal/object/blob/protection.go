@@ -64,8 +64,13 @@ func isDeleted(encodedProperties []byte) bool {
 	return len(encodedProperties) > 0 && encodedProperties[0] != 0
 }
 
+// history is the part of a command that keeps what it overwrites or deletes, as the account's Protection says.
+type history struct{ *rows }
+
+func (b *rows) history() history { return history{b} }
+
 // newVersion is the ID of a current version that this command makes, or zero.
-func (b *rows) newVersion() Ticks {
+func (b history) newVersion() Ticks {
 	if b.protection.Versioning {
 		return b.now
 	}
@@ -74,10 +79,10 @@ func (b *rows) newVersion() Ticks {
 
 // keepsVersionOf reports whether the blob is to stay as a previous version. One that has been
 // given an ID does even after versioning is turned off, since a client may hold that ID.
-func (b *rows) keepsVersionOf(h *head) bool { return b.protection.Versioning || h.Version != 0 }
+func (b history) keepsVersionOf(h *head) bool { return b.protection.Versioning || h.Version != 0 }
 
 // keepVersion stores a head as a previous version, which takes over its segments. It returns the version's ID.
-func (b *rows) keepVersion(h head) Ticks {
+func (b history) keepVersion(h head) Ticks {
 	h.Version, h.Superseded, h.Lease = cmp.Or(h.Version, h.Modified), b.timerStart(), Lease{}
 	h.key = b.key(versionRow, int64(h.Version))
 	b.save(&h)
@@ -85,7 +90,7 @@ func (b *rows) keepVersion(h head) Ticks {
 }
 
 // branch leaves a previous version behind, if one is due, of a blob whose content is to stay.
-func (b *rows) branch(h *head) error {
+func (b history) branch(h *head) error {
 	if !b.keepsVersionOf(h) {
 		return nil
 	}
@@ -101,7 +106,7 @@ func (b *rows) branch(h *head) error {
 }
 
 // supersede disposes of the head whose row is about to be overwritten, if there is one.
-func (b *rows) supersede(old *head) error {
+func (b history) supersede(old *head) error {
 	switch {
 	case old == nil && b.softDeleted != nil:
 		b.softDeleted.key = b.key(snapshotRow, int64(b.softDeleted.Deleted))
@@ -119,7 +124,7 @@ func (b *rows) supersede(old *head) error {
 }
 
 // remove deletes a blob, a snapshot or a version: softly, if the account keeps those.
-func (b *rows) remove(h *head) error {
+func (b history) remove(h *head) error {
 	if key := b.liveKey(h); key != nil {
 		b.delete(key)
 	}
@@ -131,26 +136,26 @@ func (b *rows) remove(h *head) error {
 }
 
 // markLive is for a head that is new, or has been undeleted.
-func (b *rows) markLive(h *head) {
+func (b history) markLive(h *head) {
 	if key := b.liveKey(h); key != nil {
 		b.put(key, &none{}, nil, 0)
 	}
 }
 
 // liveKey is the key of the row that says that a snapshot is live. It is nil for any other head.
-func (b *rows) liveKey(h *head) []byte {
+func (b history) liveKey(h *head) []byte {
 	if _, name := keys.Split(h.key); name[0] == snapshotRow {
 		return b.key(liveRow, lastNumber(h.key))
 	}
 	return nil
 }
 
-func (b *rows) softDelete(h *head) {
+func (b history) softDelete(h *head) {
 	h.Deleted, h.KeptUntil, h.Lease = b.now, TicksOf(b.tx.TimerStart().Add(b.protection.KeepBlobs)), Lease{}
 	b.save(h)
 }
 
-func (b *rows) destroy(h *head) error {
+func (b history) destroy(h *head) error {
 	b.delete(h.key)
 	return b.layouts.dropLayout(h)
 }

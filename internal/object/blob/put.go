@@ -157,7 +157,7 @@ func (b *rows) deleteBlob(a *Deletion, reply *deleted) error {
 		return immutable
 	case b.version != 0 || a.Snapshot != 0:
 		b.announce(HistoryDeleted, "DeleteBlob", h)
-		return b.remove(h)
+		return b.history().remove(h)
 	}
 	reply.pending, err = b.sweepSnapshots(a.Sweep)
 	if err != nil || a.Sweep == OnlySnapshots {
@@ -168,11 +168,11 @@ func (b *rows) deleteBlob(a *Deletion, reply *deleted) error {
 		return err
 	}
 	b.noteDeparture(h)
-	if !b.keepsVersionOf(h) {
-		return b.remove(h)
+	if !b.history().keepsVersionOf(h) {
+		return b.history().remove(h)
 	}
 	b.delete(h.key)
-	b.keepVersion(*h)
+	b.history().keepVersion(*h)
 	reply.kept = true
 	return nil
 }

@@ -86,7 +86,7 @@ func (b *rows) sweepSnapshots(sweep Sweep) (pending bool, _ error) {
 			if sweep == OnlySnapshots {
 				b.announce(HistoryDeleted, "DeleteBlob", h)
 			}
-			err = b.remove(h)
+			err = b.history().remove(h)
 		}
 		if err != nil || b.overdrawn() {
 			return false, cmp.Or(err, error(errTooFragmented))
@@ -140,11 +140,11 @@ func advanceSweep(b *rows) (more bool, _ error) {
 			return false, err
 		}
 		b.announce(HistoryDeleted, "DeleteBlob", h)
-		b.delete(b.liveKey(h))
+		b.delete(b.history().liveKey(h))
 		h.Deleted, h.KeptUntil = s.at, s.keptUntil
 		if s.keptUntil != 0 {
 			b.save(h)
-		} else if err := b.destroy(h); err != nil {
+		} else if err := b.history().destroy(h); err != nil {
 			return false, err
 		}
 	}

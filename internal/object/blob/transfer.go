@@ -38,11 +38,11 @@ func (t *transferred) code(c *codec) {
 	t.stage.code(c)
 }
 
-func (b *rows) transferKey(t *Transfer) []byte { return wire.AppendBytes(b.key(transferRow), t.id) }
+func (t *Transfer) key(b *rowStore) []byte { return wire.AppendBytes(b.key(transferRow), t.id) }
 
-// loadTransfer refuses a transfer whose earlier parts are not all there, as when they have expired.
-func (b *rows) loadTransfer(t *Transfer) (stored transferred, err error) {
-	_, _, err = b.get(b.transferKey(t), &stored)
+// load refuses a transfer whose earlier parts are not all there, as when they have expired.
+func (t *Transfer) load(b *rowStore) (stored transferred, err error) {
+	_, _, err = b.get(t.key(b), &stored)
 	if err == nil && stored.parts != t.parts {
 		err = errUploadLost
 	}
@@ -61,21 +61,21 @@ func (a *partArgs) code(c *codec) {
 	a.copied.code(c)
 }
 
-// ReceivePart stores a transfer's next part. It changes nothing that can be seen.
-func (r Ref) ReceivePart(ctx context.Context, t *Transfer, m *Movable) error {
-	err := r.call(ctx, receivePartCommand, &partArgs{*t, m.Type, m.copied(r)}, nil, &none{})
+// Send stores the next part. It changes nothing that can be seen.
+func (t *Transfer) Send(ctx context.Context, to Ref, m *Movable) error {
+	err := to.call(ctx, receivePartCommand, &partArgs{*t, m.Type, m.copied(to)}, nil, &none{})
 	if err == nil {
 		t.parts++
 	}
 	return err
 }
 
-// CopyPart is ReceivePart for at most MaxCopiedPieces of a blob's pieces, as Locate returned them. It needs format 9.
-func CopyPart(ctx context.Context, r Ref, t *Transfer, of Type, pieces []Piece) error {
-	return r.ReceivePart(ctx, t, &Movable{Content: Content{Status: Status{Properties: Properties{Type: of}}, Pieces: pieces}, committed: len(pieces)})
+// Copy is Send for at most MaxCopiedPieces of a blob's pieces, as Locate returned them. It needs format 9.
+func (t *Transfer) Copy(ctx context.Context, to Ref, of Type, pieces []Piece) error {
+	return t.Send(ctx, to, &Movable{Content: Content{Status: Status{Properties: Properties{Type: of}}, Pieces: pieces}, committed: len(pieces)})
 }
 
-// MaxCopiedPieces bounds a CopyPart.
+// MaxCopiedPieces bounds a Transfer.Copy.
 const MaxCopiedPieces = maxPartPieces
 
 var receivePartCommand = define(partition.Command{Op: 0x74, Name: "blob.receive-part", Effect: partition.Writes, Bulk: true},
@@ -86,7 +86,7 @@ func (b *rows) receivePart(a *partArgs) error {
 		return err
 	}
 	b.lock()
-	t, err := b.loadTransfer(&a.transfer)
+	t, err := a.transfer.load(&b.rowStore)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (b *rows) receivePart(a *partArgs) error {
 	}
 	b.stages.addBlocks(&t.stage, blocksOf(a.staged))
 	t.parts++
-	b.put(b.transferKey(&a.transfer), &t, nil, uploadLife)
+	b.put(a.transfer.key(&b.rowStore), &t, nil, uploadLife)
 	return nil
 }
 
@@ -118,9 +118,9 @@ func (a *commitTransferArgs) code(c *codec) {
 	a.properties.code(c)
 }
 
-// CommitTransfer is Receive for a blob whose parts have all been stored.
-func (r Ref) CommitTransfer(ctx context.Context, t *Transfer, p Properties, k Conditions) (Receipt, error) {
-	return giving(r, p.Tags).write(ctx, commitTransferCommand, &commitTransferArgs{k, *t, p}, nil)
+// Commit is Ref.Receive for a blob whose parts have all been stored.
+func (t *Transfer) Commit(ctx context.Context, to Ref, p Properties, k Conditions) (Receipt, error) {
+	return giving(to, p.Tags).write(ctx, commitTransferCommand, &commitTransferArgs{k, *t, p}, nil)
 }
 
 var commitTransferCommand = define(partition.Command{Op: 0x75, Name: "blob.commit-transfer", Effect: partition.Writes}, commitTransfer)
@@ -130,11 +130,11 @@ func commitTransfer(b *rows, a *commitTransferArgs) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	t, err := b.loadTransfer(&a.transfer)
+	t, err := a.transfer.load(&b.rowStore)
 	if err != nil {
 		return Receipt{}, err
 	}
-	b.delete(b.transferKey(&a.transfer))
+	b.delete(a.transfer.key(&b.rowStore))
 	t.layout.born = b.now
 	a.properties.Origin.Completed, a.properties.Origin.Size = b.now, a.properties.Size
 	receipt, err := b.replaceWith(old, a.properties, t.layout)
@@ -142,15 +142,15 @@ func commitTransfer(b *rows, a *commitTransferArgs) (Receipt, error) {
 	return receipt, err
 }
 
-// AbortTransfer frees a transfer's parts without waiting for them to expire. It leaves one that has been committed alone.
-func (r Ref) AbortTransfer(ctx context.Context, t *Transfer) error {
-	return r.call(ctx, abortTransferCommand, t, nil, &none{})
+// Abort frees the parts without waiting for them to expire. It leaves a transfer that has been committed alone.
+func (t *Transfer) Abort(ctx context.Context, to Ref) error {
+	return to.call(ctx, abortTransferCommand, t, nil, &none{})
 }
 
 var abortTransferCommand = define(partition.Command{Op: 0x76, Name: "blob.abort-transfer", Effect: partition.Deletes},
 	func(b *rows, t *Transfer) (none, error) {
 		b.lock()
-		return none{}, b.dropTransfer(b.transferKey(t))
+		return none{}, b.dropTransfer(t.key(&b.rowStore))
 	})
 
 func (b *rows) dropTransfer(key []byte) error {

@@ -17,7 +17,7 @@ func (f *fixture) sendParts(to Ref, transfer *Transfer, limit int) *Movable {
 	for from := new(Place); ; {
 		m := new(Movable)
 		f.ok(nil, f.ref.call(f.Context(), movableCommand, &movableArgs{from: *from, limit: limit}, nil, m))
-		f.ok(nil, to.ReceivePart(f.Context(), transfer, m))
+		f.ok(nil, transfer.Send(f.Context(), to, m))
 		from = m.Next
 		if from == nil {
 			return m
@@ -50,8 +50,8 @@ func TestABlobIsTheSameHoweverItIsDividedIntoParts(t *testing.T) {
 			if _, err := to.Stat(t.Context(), 0, Conditions{}); codeOf(err) != codeOf(errNotFound) || len(f.entries()) != 1 {
 				t.Fatalf("%s: the parts can be seen: %v", name, err)
 			}
-			f.ok(to.CommitTransfer(t.Context(), transfer, last.Properties, Conditions{}))
-			f.ok(nil, to.AbortTransfer(t.Context(), transfer))
+			f.ok(transfer.Commit(t.Context(), to, last.Properties, Conditions{}))
+			f.ok(nil, transfer.Abort(t.Context(), to))
 			f.collectAfter(uploadLife)
 			describe := func(ref Ref) []any {
 				blocks, _ := ref.BlockList(t.Context(), 0, Latest, Conditions{}) // A page blob has none.
@@ -76,12 +76,12 @@ func TestATransferThatIsNotCommittedLeavesNothing(t *testing.T) {
 		to, transfer := Ref{Container: f.ref.Container, Name: "moved"}, NewTransfer()
 		last := f.sendParts(to, transfer, 1)
 		if aborted {
-			f.ok(nil, to.AbortTransfer(t.Context(), transfer))
+			f.ok(nil, transfer.Abort(t.Context(), to))
 		} else {
 			f.collectAfter(uploadLife)
 		}
-		f.refused(to.ReceivePart(t.Context(), transfer, last), errUploadLost)
-		_, err := to.CommitTransfer(t.Context(), transfer, last.Properties, Conditions{})
+		f.refused(transfer.Send(t.Context(), to, last), errUploadLost)
+		_, err := transfer.Commit(t.Context(), to, last.Properties, Conditions{})
 		f.refused(err, errUploadLost)
 		f.expectRows(rows)
 	}

@@ -75,7 +75,7 @@ func (b *rows) restore(h *head) {
 		h.Deleted, h.KeptUntil = 0, 0
 		h.Origin.Delivery = "" // The delete has dropped its uncommitted blocks.
 		b.noteRelabelled(&h.Properties)
-		b.markLive(h)
+		b.history().markLive(h)
 		b.save(h)
 	}
 }
@@ -108,6 +108,6 @@ var purgeCommand = define(partition.Command{Op: 0x4f, Name: "blob.purge", Effect
 				return none{}, err
 			}
 			b.announce(HistoryDeleted, "DeleteBlob", h)
-			return none{}, b.destroy(h)
+			return none{}, b.history().destroy(h)
 		}
 	})

@@ -104,7 +104,7 @@ var setMetadataCommand = define(partition.Command{Op: 0x48, Name: "blob.set-meta
 	func(b *rows, a *metadataArgs) (Receipt, error) {
 		h, err := b.writable(&a.Conditions, anyType)
 		if err == nil {
-			err = b.branch(h)
+			err = b.history().branch(h)
 		}
 		if err != nil {
 			return Receipt{}, err

@@ -11,7 +11,7 @@ import (
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
 		"Staging": Staging{},
-		"Claim":   Claim{},
+		"Claim":   ImportClaim{},
 		"Check":   Check{},
 		"Offer":   Offer{},
 		"Entry":   Entry{},

@@ -21,8 +21,8 @@ import (
 // Once clients have taken more than this, they have all of the name.
 const maxTakenKeys, maxTakenBytes = 256, 32 << 10
 
-// Claim says which of a name's partition keys an import may write. Keys and prefixes are escaped, and lack the Place's Prefix.
-type Claim struct {
+// ImportClaim says which of a name's partition keys an import may write. Keys and prefixes are escaped, and lack the Place's Prefix.
+type ImportClaim struct {
 	ID      uint64 `cbor:"ID"`      // Unlike the generation, a restore keeps it.
 	Settled int64  `cbor:"Settled"` // The entry's Modified, in Unix nanoseconds, unless a client has changed its settings.
 
@@ -53,7 +53,7 @@ type Offer struct {
 type Remedy uint8
 
 // append takes nil too.
-func (c *Claim) append(b []byte) []byte {
+func (c *ImportClaim) append(b []byte) []byte {
 	if c == nil {
 		return b
 	}
@@ -75,8 +75,8 @@ func (c *Claim) append(b []byte) []byte {
 	return b
 }
 
-func readClaim(r *wire.Reader) *Claim {
-	c := &Claim{ID: r.Uint(), Settled: r.Int(), AllTaken: r.Bool()}
+func readClaim(r *wire.Reader) *ImportClaim {
+	c := &ImportClaim{ID: r.Uint(), Settled: r.Int(), AllTaken: r.Bool()}
 	for _, list := range []*[]string{&c.Finished, &c.Taken, &c.Reclaimed} {
 		for range r.Count() {
 			*list = append(*list, r.Text())
@@ -91,32 +91,36 @@ func readClaim(r *wire.Reader) *Claim {
 	return c
 }
 
-func (c *Claim) equals(other *Claim) bool { return bytes.Equal(c.append(nil), other.append(nil)) }
+func (c *ImportClaim) equals(other *ImportClaim) bool {
+	return bytes.Equal(c.append(nil), other.append(nil))
+}
 
 func isUnder(prefixes []string, key string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-func (c *Claim) hasFinished(key string) bool { return isUnder(c.Finished, key) }
+func (c *ImportClaim) hasFinished(key string) bool { return isUnder(c.Finished, key) }
 
 // tracks reports whether Taken would list the key if a client had written to it.
-func (c *Claim) tracks(key string) bool { return !c.AllTaken || isUnder(c.Reclaimed, key) }
+func (c *ImportClaim) tracks(key string) bool { return !c.AllTaken || isUnder(c.Reclaimed, key) }
 
-func (c *Claim) isTaken(key string) bool { return !c.tracks(key) || slices.Contains(c.Taken, key) }
+func (c *ImportClaim) isTaken(key string) bool {
+	return !c.tracks(key) || slices.Contains(c.Taken, key)
+}
 
 // offerOf returns the zero Offer if there is none.
-func (c *Claim) offerOf(key string) Offer {
+func (c *ImportClaim) offerOf(key string) Offer {
 	if i := slices.IndexFunc(c.Offered, func(o Offer) bool { return o.Key == key }); i >= 0 {
 		return c.Offered[i]
 	}
 	return Offer{}
 }
 
-func (c *Claim) endOffer(key string) {
+func (c *ImportClaim) endOffer(key string) {
 	c.Offered = slices.DeleteFunc(c.Offered, func(o Offer) bool { return o.Key == key })
 }
 
-func (c *Claim) mustBeTaken(key string, write Remedy) bool {
+func (c *ImportClaim) mustBeTaken(key string, write Remedy) bool {
 	if c.hasFinished(key) {
 		return false
 	}
@@ -126,7 +130,7 @@ func (c *Claim) mustBeTaken(key string, write Remedy) bool {
 	return !c.isTaken(key)
 }
 
-func (c *Claim) take(key string) {
+func (c *ImportClaim) take(key string) {
 	switch c.endOffer(key); {
 	case !c.mustBeTaken(key, 0):
 	case hasRoom(c.Taken, key):
@@ -143,27 +147,27 @@ func hasRoom(list []string, key string) bool {
 func escaped(key string) string { return string(keys.AppendEscaped(nil, key)) }
 
 // Finish gives clients the keys that have a prefix. It and the following methods take keys that are not escaped.
-func (c *Claim) Finish(prefix string) {
+func (c *ImportClaim) Finish(prefix string) {
 	if !c.hasFinished(escaped(prefix)) {
 		c.Finished = append(c.Finished, escaped(prefix))
 	}
 }
 
 // EndChecks takes out those that have a key in common with a prefix.
-func (c *Claim) EndChecks(prefix string) {
+func (c *ImportClaim) EndChecks(prefix string) {
 	c.Checks = slices.DeleteFunc(c.Checks, func(k Check) bool {
 		return strings.HasPrefix(k.Prefix, escaped(prefix)) || strings.HasPrefix(escaped(prefix), k.Prefix)
 	})
 }
 
 // BeginCheck leaves a prefix to one pass.
-func (c *Claim) BeginCheck(prefix string, pass uint64) {
+func (c *ImportClaim) BeginCheck(prefix string, pass uint64) {
 	c.EndChecks(prefix)
 	c.Checks = append(c.Checks, Check{escaped(prefix), pass})
 }
 
 // FinishCheck is Finish, unless the pass's check has been taken out. It reports whether the prefix has finished.
-func (c *Claim) FinishCheck(prefix string, pass uint64) bool {
+func (c *ImportClaim) FinishCheck(prefix string, pass uint64) bool {
 	if slices.Contains(c.Checks, Check{escaped(prefix), pass}) {
 		c.EndChecks(prefix)
 		c.Finish(prefix)
@@ -171,12 +175,12 @@ func (c *Claim) FinishCheck(prefix string, pass uint64) bool {
 	return c.hasFinished(escaped(prefix))
 }
 
-func (c *Claim) isCheckedByAnother(key string, pass uint64) bool {
+func (c *ImportClaim) isCheckedByAnother(key string, pass uint64) bool {
 	return slices.ContainsFunc(c.Checks, func(k Check) bool { return k.Pass != pass && strings.HasPrefix(key, k.Prefix) })
 }
 
 // Reclaim gives the import the taken keys that have a prefix.
-func (c *Claim) Reclaim(prefix string) {
+func (c *ImportClaim) Reclaim(prefix string) {
 	c.Taken = slices.DeleteFunc(c.Taken, func(key string) bool { return strings.HasPrefix(key, escaped(prefix)) })
 	if prefix == "" {
 		c.AllTaken, c.Reclaimed = false, nil
@@ -186,7 +190,7 @@ func (c *Claim) Reclaim(prefix string) {
 }
 
 // Offer records an offer, if there is room. It reports whether that still needs ConfirmOffer, because the key is taken.
-func (c *Claim) Offer(o Offer) (pending bool) {
+func (c *ImportClaim) Offer(o Offer) (pending bool) {
 	o.Key = escaped(o.Key)
 	if !c.tracks(o.Key) || !c.isTaken(o.Key) && c.offerOf(o.Key).Remedies == o.Remedies {
 		return false
@@ -205,7 +209,7 @@ func (c *Claim) Offer(o Offer) (pending bool) {
 
 // ConfirmOffer gives the import the key, unless a write has ended the offer. Writes to a taken key leave
 // no trace in the claim, so the import must first have read the key's rows again, with the offer in force.
-func (c *Claim) ConfirmOffer(o Offer) {
+func (c *ImportClaim) ConfirmOffer(o Offer) {
 	o.Key = escaped(o.Key)
 	if c.offerOf(o.Key) == o {
 		c.Taken = slices.DeleteFunc(c.Taken, func(key string) bool { return key == o.Key })
@@ -213,12 +217,12 @@ func (c *Claim) ConfirmOffer(o Offer) {
 }
 
 // Offers reports whether a key is in Offered.
-func (c *Claim) Offers(key string) bool {
+func (c *ImportClaim) Offers(key string) bool {
 	return len(c.Offered) > 0 && c.offerOf(escaped(key)) != Offer{}
 }
 
 // EndOffer has every write of a client take the key again.
-func (c *Claim) EndOffer(key string) { c.endOffer(escaped(key)) }
+func (c *ImportClaim) EndOffer(key string) { c.endOffer(escaped(key)) }
 
 // What an import is refused with.
 var (
@@ -240,7 +244,7 @@ func (c *Catalog) ForImport(claimID, passID uint64) *Catalog {
 	return importing
 }
 
-func (c *Catalog) checkClaim(claim *Claim) error {
+func (c *Catalog) checkClaim(claim *ImportClaim) error {
 	if c.claimID != 0 && (claim == nil || claim.ID != c.claimID) {
 		return ErrUnclaimed
 	}

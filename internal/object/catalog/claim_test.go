@@ -24,7 +24,7 @@ func TestAnEntryKeepsItsClaim(t *testing.T) {
 		return list
 	}
 	for range 200 {
-		e := Entry{Name: "Rows", Policy: []byte(strings.Join(some(), "")), Claim: &Claim{random.Uint64(), random.Int64(), some(), some(), random.IntN(2) == 0, some(), nil, nil}}
+		e := Entry{Name: "Rows", Policy: []byte(strings.Join(some(), "")), Claim: &ImportClaim{random.Uint64(), random.Int64(), some(), some(), random.IntN(2) == 0, some(), nil, nil}}
 		for _, key := range some() {
 			e.Claim.Offered = append(e.Claim.Offered, Offer{key, Remedy(random.Uint32()), random.Uint64()})
 		}
@@ -40,7 +40,7 @@ func TestAnEntryKeepsItsClaim(t *testing.T) {
 func TestAnImportThatHasStalledCannotWriteWhereAClientHas(t *testing.T) {
 	store, ctx := objecttest.NewStore(), t.Context()
 	names := New(Tables, store)
-	must.Get(names.Create(ctx, "acct", Entry{Name: "Rows", Claim: &Claim{ID: 7}}))
+	must.Get(names.Create(ctx, "acct", Entry{Name: "Rows", Claim: &ImportClaim{ID: 7}}))
 	nothing := &partition.Command{Effect: partition.Writes, Run: func(partition.Tx, partition.Request) ([]byte, error) { return nil, nil }}
 	write := func(c *Catalog, key string, stall func()) error {
 		return c.With(ctx, "acct", "Rows", func(place *Place) error {
@@ -68,7 +68,7 @@ func TestAnImportThatHasStalledCannotWriteWhereAClientHas(t *testing.T) {
 
 func TestAClaimGivesUpOnlyTheKeysThatWereReclaimed(t *testing.T) {
 	random, written := rand.New(rand.NewPCG(3, 4)), map[string]bool{}
-	var c Claim
+	var c ImportClaim
 	for range 40 {
 		for range random.IntN(2 * maxTakenKeys) {
 			key := fmt.Sprint(random.IntN(2000))
@@ -90,7 +90,7 @@ func TestAClaimGivesUpOnlyTheKeysThatWereReclaimed(t *testing.T) {
 }
 
 func TestAnOfferThatAWriteHasEndedIsNotConfirmed(t *testing.T) {
-	var c Claim
+	var c ImportClaim
 	first, second := Offer{"key", 1, 1}, Offer{"key", 1, 2}
 	for _, o := range []Offer{first, second} {
 		if c.take("key"); !c.Offer(o) || c.mustBeTaken("key", 1) || !c.mustBeTaken("key", 2) {

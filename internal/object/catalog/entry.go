@@ -58,7 +58,7 @@ type Entry struct {
 	Properties []byte       `cbor:"Properties"` // The service's own.
 	Lapses     time.Time    `cbor:"Lapses"`     // If not zero, the run time at which time alone changes what Properties mean.
 	Policy     []byte       `cbor:"Policy"`     // The service's own, for every command on the name's rows to carry.
-	Claim      *Claim       `cbor:"Claim"`      // Set while an import fills it.
+	Claim      *ImportClaim `cbor:"Claim"`      // Set while an import fills it.
 
 	// Deleting, once set by an EntryCommand, deletes the name and all that it holds.
 	// If the command sets Keep too, they can be restored for that long. Once the entry
@@ -107,7 +107,7 @@ func (e *Entry) append(b []byte) []byte {
 func parseEntry(b []byte) (Entry, error) {
 	r := wire.NewReader(b)
 	var policy []byte
-	var claim *Claim
+	var claim *ImportClaim
 	if format := r.Byte(); format == entryWithClaimFormat {
 		claim, policy = readClaim(&r), r.Bytes()
 	} else if format == entryWithPolicyFormat {

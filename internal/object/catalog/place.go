@@ -26,7 +26,7 @@ type Place struct {
 	Settings   uint64 // The least version of the account's settings that a command may carry. See Enforce.
 	Policy     []byte // The entry's.
 
-	claim        *Claim
+	claim        *ImportClaim
 	claimInForce atomic.Bool // No range takes a write that goes by an earlier one.
 
 	catalog *Catalog

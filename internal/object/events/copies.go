@@ -103,7 +103,7 @@ func runCopy(tx partition.Tx, request partition.Request) ([]byte, error) {
 	args, boundary := wire.NewReader(request.Args), keys.Boundary(request.Key)
 	from, dropBefore := base.Ticks(args.Int()), base.Ticks(args.Int())
 	tx.Lock(boundary)
-	if tx.Standing(string(keys.Tenant(boundary))).Role != partition.Primary {
+	if tx.SiteRole(string(keys.Tenant(boundary))).Role != partition.Primary {
 		return nil, partition.ErrNotPrimary
 	}
 	oldest := base.TicksOf(tx.Now())
@@ -153,13 +153,13 @@ func dropCopies(tx partition.Tx, within keys.Interval) error {
 	return rows.Err()
 }
 
-// TakeCopies removes all of an account's copies, unless its standing has changed. Their events wait again, unless that
-// is the standing of a site that is alone, and so has the entries themselves.
-func TakeCopies(ctx context.Context, executor partition.Executor, account string, standing partition.Standing) error {
+// TakeCopies removes all of an account's copies, unless its role has changed. Their events wait again, unless that
+// is the role of a site that is alone, and so has the entries themselves.
+func TakeCopies(ctx context.Context, executor partition.Executor, account string, siteRole partition.SiteRole) error {
 	spools, err := BusySpools(ctx, executor, account)
 	for _, spool := range spools {
 		for from := copyKey(spool.Boundary(), 0); len(from) > 0 && err == nil; {
-			from, err = executor.Execute(ctx, takeCopiesCommand, partition.Request{Key: from, Args: wire.AppendUint(nil, standing.Guard(account).Version)})
+			from, err = executor.Execute(ctx, takeCopiesCommand, partition.Request{Key: from, Args: wire.AppendUint(nil, siteRole.Version())})
 		}
 	}
 	return err
@@ -168,9 +168,9 @@ func TakeCopies(ctx context.Context, executor partition.Executor, account string
 // runTakeCopies replies with the key to go on from, if there is one.
 func runTakeCopies(tx partition.Tx, request partition.Request) ([]byte, error) {
 	args, boundary := wire.NewReader(request.Args), keys.Boundary(request.Key)
-	standing := partition.StandingOf(args.Uint())
+	siteRole := partition.SiteRoleOf(args.Uint())
 	tx.Lock(boundary)
-	if tx.Standing(string(keys.Tenant(boundary))) != standing {
+	if tx.SiteRole(string(keys.Tenant(boundary))) != siteRole {
 		return nil, partition.ErrNotPrimary
 	}
 	rows := tx.Scan(keys.Interval{Start: request.Key, End: copyKey(boundary, math.MaxInt64)})
@@ -178,7 +178,7 @@ func runTakeCopies(tx partition.Tx, request partition.Request) ([]byte, error) {
 		if count == copiesPerCommand || size > batchBytes {
 			return bytes.Clone(rows.Key()), nil
 		}
-		if standing.Role != partition.Alone {
+		if siteRole.Role != partition.Alone {
 			tx.Emit(boundary, subscriptionChannel, rows.Row().Value)
 		}
 		tx.Delete(rows.Key())

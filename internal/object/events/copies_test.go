@@ -15,9 +15,9 @@ import (
 	"strake/test/must"
 )
 
-func (w *world) stand(standing partition.Standing) partition.Standing {
-	must.Succeed(w, catalog.RaiseMinVersion(w.Context(), w.store, standing.Guard(owner), access.AccountKeys(owner)))
-	return standing
+func (w *world) stand(siteRole partition.SiteRole) partition.SiteRole {
+	must.Succeed(w, catalog.RaiseMinVersion(w.Context(), w.store, partition.SiteRoles.Guard(owner, siteRole), access.AccountKeys(owner)))
+	return siteRole
 }
 
 // copyEvents has so many more events wait and be copied.
@@ -38,7 +38,7 @@ func TestCopiesBecomeTheEventsThatStillWaited(t *testing.T) {
 		for _, role := range []partition.Role{partition.Frozen, partition.Alone} {
 			w := newWorld(t)
 			w.subscribe(account.Subscription{Queue: "jobs"})
-			primary := w.stand(partition.Standing{Term: 1, Role: partition.Primary})
+			primary := w.stand(partition.SiteRole{Term: 1, Role: partition.Primary})
 			w.copyEvents(count)
 			w.store.TakeEntries(subscriptionChannel)
 			spool, copied := w.copyEvents(count)

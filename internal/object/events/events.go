@@ -123,7 +123,7 @@ func (s *Service) settingsOf(ctx context.Context, name string) (account.Events, 
 		return account.Events{}, err
 	}
 	s.accounts.Store(&fresh)
-	if link := fresh.LinkOf(name); link.Seeding && !link.Standing.Role.TakesWrites() {
+	if link := fresh.LinkOf(name); link.IsPartial() {
 		return account.Events{}, errWiped
 	}
 	return fresh.EventsOf(name), nil

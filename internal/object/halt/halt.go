@@ -1,7 +1,7 @@
 // Package halt stops an account's renames and deliveries of events until a backup has its snapshots.
 //
-// A halt is in the log of each range, and does not lapse. Its record says who has claimed the work of taking the snapshots.
-// Anyone may take over a claim that is not renewed, and leave the result for the backup, which may have stalled.
+// A halt is in the log of each range, and does not lapse. Its record says whose turn it is to take the snapshots.
+// Anyone may take over a turn that is not renewed, and leave the result for the backup, which may have stalled.
 //
 // Invariants:
 //  1. Each of an account's halts has a greater number than the last, and begins after that has ended.
@@ -27,8 +27,8 @@ const (
 	prefix    = "$halts/"
 	recordRow = "h"
 
-	// ClaimLife is how long a claim lasts unless it is renewed.
-	ClaimLife = 2 * time.Second
+	// TurnLife is how long a turn lasts unless it is renewed.
+	TurnLife = 2 * time.Second
 )
 
 // Commands are those that run at an owner.
@@ -47,8 +47,8 @@ type Record struct {
 	Number     uint64     `cbor:"Number"` // As in partition.Halt.
 	Open       bool       `cbor:"Open"`
 	WithEvents bool       `cbor:"WithEvents"` // It is for the account's spools and queues too, and not only its blobs.
-	Taker      uint64     `cbor:"Taker"`      // Who has claimed it.
-	Until      base.Ticks `cbor:"Until"`      // The run time at which that claim lapses.
+	Taker      uint64     `cbor:"Taker"`      // Whose turn it is.
+	Until      base.Ticks `cbor:"Until"`      // The run time at which that turn lapses.
 	Result     Result     `cbor:"Result"`     // Of the latest halt that had one.
 }
 
@@ -60,7 +60,7 @@ type action uint8
 const (
 	look action = iota
 	begin
-	claim
+	takeTurn
 	end
 )
 
@@ -81,8 +81,8 @@ func (r Record) after(s step, now time.Time, least uint64) Record {
 	switch {
 	case s.Action == begin && !r.Open:
 		return Record{Number: (max(r.Number, least) + 1) | 1, Open: true, WithEvents: s.WithEvents, Until: base.TicksOf(now), Result: r.Result}
-	case s.Action == claim && r.IsOpen(s.Number) && (r.Taker == s.Taker || !now.Before(r.Until.Time())):
-		r.Taker, r.Until = s.Taker, base.TicksOf(now.Add(ClaimLife))
+	case s.Action == takeTurn && r.IsOpen(s.Number) && (r.Taker == s.Taker || !now.Before(r.Until.Time())):
+		r.Taker, r.Until = s.Taker, base.TicksOf(now.Add(TurnLife))
 	case s.Action == end:
 		r.Open = r.Open && r.Number != s.Number
 		if s.Result.Number > r.Result.Number {
@@ -137,9 +137,9 @@ func (h Halts) Begin(ctx context.Context, withEvents bool) (Record, error) {
 	return h.change(ctx, step{Action: begin, WithEvents: withEvents})
 }
 
-// Claim makes or renews a claim on an open halt, unless another's is in force.
-func (h Halts) Claim(ctx context.Context, number, taker uint64) (Record, error) {
-	return h.change(ctx, step{Action: claim, Number: number, Taker: taker})
+// TakeTurn begins or renews a turn at an open halt, unless it is another's.
+func (h Halts) TakeTurn(ctx context.Context, number, taker uint64) (Record, error) {
+	return h.change(ctx, step{Action: takeTurn, Number: number, Taker: taker})
 }
 
 // End closes a halt. The result is zero if there is none.
@@ -150,16 +150,16 @@ func (h Halts) End(ctx context.Context, number uint64, result Result) error {
 
 // Impose puts a halt in force in every range of an interval.
 func (h Halts) Impose(ctx context.Context, number uint64, within keys.Interval) error {
-	return h.mark(ctx, number, within)
+	return h.mark(ctx, partition.HaltState{Number: number, InForce: true}, within)
 }
 
 // Lift undoes Impose.
 func (h Halts) Lift(ctx context.Context, number uint64, within keys.Interval) error {
-	return h.mark(ctx, number+1, within)
+	return h.mark(ctx, partition.HaltState{Number: number}, within)
 }
 
-func (h Halts) mark(ctx context.Context, version uint64, within keys.Interval) (err error) {
-	args := append(wire.AppendUint(nil, version), h.Account...)
+func (h Halts) mark(ctx context.Context, state partition.HaltState, within keys.Interval) (err error) {
+	args := append(wire.AppendUint(nil, state.Version()), h.Account...)
 	for more := true; more && err == nil; more = len(within.Start) > 0 && !within.Empty() {
 		within.Start, err = h.Executor.Execute(ctx, mark, partition.Request{Key: within.Start, Args: args})
 	}
@@ -174,6 +174,6 @@ func runMark(tx partition.Tx, request partition.Request) ([]byte, error) {
 		return nil, errMalformed
 	}
 	tx.Lock(request.Key)
-	tx.RaiseMinVersion(partition.Guard{Scope: partition.HaltScope + string(account), Version: version})
+	partition.Halts.Raise(tx, string(account), partition.HaltStateOf(version))
 	return bytes.Clone(tx.Bounds().End), nil
 }

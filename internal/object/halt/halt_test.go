@@ -17,7 +17,7 @@ func TestHaltsFollowOneAnotherWhateverStepsComeLate(t *testing.T) {
 	var least uint64
 	numbers := []uint64{0}
 	for range 20_000 {
-		now = now.Add([]time.Duration{0, 0, ClaimLife / 2, ClaimLife, stream.PinDuration / 2}[random.IntN(5)])
+		now = now.Add([]time.Duration{0, 0, TurnLife / 2, TurnLife, stream.PinDuration / 2}[random.IntN(5)])
 		if random.IntN(100) == 0 {
 			least = r.Number + random.Uint64N(100)
 		}

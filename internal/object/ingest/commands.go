@@ -17,6 +17,7 @@ import (
 	"sort"
 
 	"strake/internal/object/blob"
+	"strake/internal/object/loading"
 	"strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -100,7 +101,7 @@ func runWrite(tx partition.Tx, request partition.Request) ([]byte, error) {
 		boundaries = append(boundaries, keys.Boundary(r.Key))
 	}
 	tx.Lock(slices.CompactFunc(boundaries, bytes.Equal)...)
-	if !(partition.Guard{Scope: b.Scope}).Passes(tx) { // If the fence comes after this, a queue's EndLoad waits for the lock.
+	if loading.Restore(b.Scope).In(tx) == loading.Ended { // If the fence comes after this, a queue's EndLoad waits for the lock.
 		return nil, ErrFenced
 	}
 	for _, c := range b.Chunks {
@@ -187,11 +188,11 @@ func runRelease(tx partition.Tx, request partition.Request) ([]byte, error) {
 
 func runFence(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Lock(request.Key)
-	tx.RaiseMinVersion(partition.Guard{Scope: string(request.Args), Version: 1})
+	loading.Restore(request.Args).End(tx)
 	return bytes.Clone(tx.Bounds().End), nil
 }
 
-// Fence has every range in an interval refuse the Writers of a scope.
+// Fence ends the loading.Restore of that scope in every range of an interval.
 func Fence(ctx context.Context, executor partition.Executor, scope string, within keys.Interval) (err error) {
 	for more := true; more; more = len(within.Start) > 0 && !within.Empty() {
 		if within.Start, err = insist(ctx, executor, fence, partition.Request{Key: within.Start, Args: []byte(scope)}); err != nil {
@@ -212,7 +213,7 @@ func (f Fenced) Execute(ctx context.Context, command *partition.Command, request
 	if request.Guard != (partition.Guard{}) {
 		return f.Executor.Execute(ctx, command, request)
 	}
-	request.Guard.Scope = f.Scope
+	request.Guard = loading.Restore(f.Scope).Guard()
 	reply, err := f.Executor.Execute(ctx, command, request)
 	if rpc.CodeOf(err) == rpc.Stale {
 		return nil, ErrFenced

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"strake/internal/object/blob"
+	"strake/internal/object/loading"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -74,7 +75,7 @@ func findParked(parking *blob.Parking, source stream.Span) (found stream.Span, e
 type place struct{ boundary, id string }
 
 func (p place) release(ctx context.Context, executor partition.Executor, scope string) error {
-	_, err := insist(ctx, executor, release, partition.Request{Key: []byte(p.boundary), Guard: partition.Guard{Scope: scope}, Args: []byte(p.id)})
+	_, err := insist(ctx, executor, release, partition.Request{Key: []byte(p.boundary), Guard: loading.Restore(scope).Guard(), Args: []byte(p.id)})
 	return err
 }
 

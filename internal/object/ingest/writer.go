@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/object/blob"
+	"strake/internal/object/loading"
 	"strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -241,7 +242,7 @@ func (b *batch) firstKey() []byte {
 }
 
 func (w *Writer) request(key, args, body []byte) partition.Request {
-	return partition.Request{Key: key, Guard: partition.Guard{Scope: w.scope}, Args: args, Body: body}
+	return partition.Request{Key: key, Guard: loading.Restore(w.scope).Guard(), Args: args, Body: body}
 }
 
 // insist repeats a command through failovers and overload.

@@ -48,16 +48,16 @@ type Store struct {
 	// Intercept, if set, is called in place of each Execute, which it may pass on by calling run.
 	Intercept func(command *partition.Command, run func() ([]byte, error)) ([]byte, error)
 
-	mu        sync.Mutex
-	now       time.Time     // Calendar time,
-	offset    time.Duration // and how far that is ahead of run time.
-	ranges    []*keyRange
-	order     []string // Of every key that has been written.
-	rows      map[string]partition.Row
-	blobs     [][]byte // Each is an extent of its own.
-	barren    partition.BarrenSets
-	discarded []keys.Interval
-	work      Work
+	mu         sync.Mutex
+	now        time.Time     // Calendar time,
+	offset     time.Duration // and how far that is ahead of run time.
+	ranges     []*keyRange
+	order      []string // Of every key that has been written.
+	rows       map[string]partition.Row
+	blobs      [][]byte // Each is an extent of its own.
+	knownEmpty partition.EmptyIntervals
+	discarded  []keys.Interval
+	work       Work
 }
 
 type keyRange struct {
@@ -104,7 +104,7 @@ func (s *Store) Rewrite(shift time.Duration, rewrite func([]byte, partition.Row,
 		}
 		rows[string(key)] = row
 	}
-	s.barren = nil
+	s.knownEmpty = nil
 	s.rows, s.order, s.offset = rows, slices.Sorted(maps.Keys(rows)), s.offset-shift
 	return nil
 }
@@ -121,7 +121,7 @@ func (s *Store) Save() (goBack func(within keys.Interval)) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.LeastVersion.Add(1 << 40)
-		s.discarded, s.barren = nil, nil
+		s.discarded, s.knownEmpty = nil, nil
 		for r, earlier := range versions {
 			if r.bounds.Overlaps(within) {
 				r.minVersions = maps.Clone(earlier)
@@ -266,7 +266,7 @@ func (s *Store) run(ctx context.Context, command *partition.Command, request par
 		return nil, err
 	}
 	if command.Name == "ingest.write" || command.Name == "site.apply" { // They bring discarded keys back, so an owner would have them come again after a checkpoint.
-		s.discarded, s.barren = nil, nil
+		s.discarded, s.knownEmpty = nil, nil
 	}
 	s.work.Commands++
 	s.now = s.now.Add(100 * time.Nanosecond)

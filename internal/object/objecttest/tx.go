@@ -30,7 +30,7 @@ type tx struct {
 }
 
 func (t *tx) maxWriteBytes(command *partition.Command, key []byte) int {
-	if command.Replication != partition.Local && t.Standing(string(keys.Tenant(keys.Boundary(key)))).Role != partition.Alone {
+	if command.Replication != partition.Local && t.SiteRole(string(keys.Tenant(keys.Boundary(key)))).Role != partition.Alone {
 		return partition.MaxReplicatedWriteBytes
 	}
 	return partition.MaxWriteBytes
@@ -83,7 +83,7 @@ func (t *tx) Put(key []byte, row partition.Row) {
 			s.order = slices.Insert(s.order, i, name)
 		}
 		s.rows[name] = row
-		s.barren.NoteWrite([]byte(name), false)
+		s.knownEmpty.NoteWrite([]byte(name), false)
 		s.work.BytesWritten += len(name) + len(row.Value)
 	})
 }
@@ -94,7 +94,7 @@ func (t *tx) Delete(key []byte) {
 	t.writtenBytes += len(key)
 	t.write(func() {
 		delete(t.store.rows, name)
-		t.store.barren.NoteWrite([]byte(name), true)
+		t.store.knownEmpty.NoteWrite([]byte(name), true)
 		t.store.work.BytesWritten += len(name)
 	})
 }
@@ -112,28 +112,28 @@ func (t *tx) HasEntries(within keys.Interval) bool {
 func (t *tx) Watermark(string, ...partition.Channel) time.Time { return t.Now() }
 func (t *tx) ForgetDiscards() bool                             { return len(t.store.discarded) == 0 }
 
-func (t *tx) Standing(tenant string) partition.Standing {
-	return partition.StandingOf(t.in.minVersions[partition.StandingScope+tenant])
+func (t *tx) SiteRole(tenant string) partition.SiteRole {
+	return partition.SiteRoles.Get(t.MinVersions(), tenant)
 }
 
 func (t *tx) Skew(tenant string) partition.Skew {
-	return partition.SkewOf(t.in.minVersions[partition.SkewScope+tenant])
+	return partition.Skews.Get(t.MinVersions(), tenant)
 }
 
-func (t *tx) PastBarren(of partition.Interest, key []byte) []byte {
-	return t.store.barren.Past(of, key, 0)
+func (t *tx) PastEmpty(of partition.Interest, key []byte) []byte {
+	return t.store.knownEmpty.Past(of, key, 0)
 }
 
-func (t *tx) NoteBarren(of partition.Interest, within keys.Interval, holds func(keys.Interval) bool) uint64 {
+func (t *tx) NoteEmpty(of partition.Interest, within keys.Interval, holds func(keys.Interval) bool) uint64 {
 	work := t.store.work // An owner checks only if there has been a write meanwhile.
-	for _, part := range t.store.barren.Add(of, within) {
+	for _, part := range t.store.knownEmpty.Add(of, within) {
 		if !holds(part.Interval) {
-			panic("objecttest: an interval is not barren")
+			panic("objecttest: an interval is not empty")
 		}
 		part.Since = 0
 	}
 	t.store.work = work
-	return t.store.barren.Identity(of, within, 0)
+	return t.store.knownEmpty.Identity(of, within, 0)
 }
 
 func (t *tx) Discard(within keys.Interval) {
@@ -160,7 +160,12 @@ func (t *tx) RaiseMinVersion(minVersion partition.Guard) {
 	})
 }
 
-func (t *tx) MinVersion(scope string) uint64 { return t.in.minVersions[scope] }
+func (t *tx) MinVersions() partition.MinVersions { return minVersions(t.in.minVersions) }
+
+type minVersions map[string]uint64
+
+func (v minVersions) Of(scope string) uint64              { return v[scope] }
+func (v minVersions) All(yield func(string, uint64) bool) { maps.All(v)(yield) }
 
 func (t *tx) DateAfter(date time.Time) {
 	if by := date.Sub(t.store.now) + base.Tick; by > 0 {

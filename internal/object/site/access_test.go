@@ -10,6 +10,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
+	"strake/internal/object/replication"
 	"strake/internal/partition/keys"
 	"strake/test/must"
 )
@@ -32,7 +33,7 @@ func TestAPromotedSiteServesNobodyByAccessThatWasToBeRenewed(t *testing.T) {
 				w.Fatalf("after %d changes it serves by the old access", changes)
 			}
 			must.Succeed(w, w.sites[1].Seize(ctx, acme))
-			if w.state(1) != account.Promoted || admits() {
+			if w.state(1) != replication.Promoted || admits() {
 				w.Fatalf("run again after %d changes, it leaves the site %s, or the old access", changes, w.state(1))
 			}
 		})

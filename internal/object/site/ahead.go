@@ -12,7 +12,7 @@ import (
 )
 
 // A range's stamps stay ahead after its calendar has been set back. The secondary takes them, if the primary's calendar
-// is not ahead too. Each of its ranges keeps the latest as a minimum version, and passes that when the site is promoted. Doing so
+// is not ahead too. Each of its ranges keeps the latest in a register, and passes that when the site is promoted. Doing so
 // sooner would misdate the writes of other accounts.
 
 // maxEarly is how far ahead of the secondary's time a change may be without that. A promotion waits so long.
@@ -23,12 +23,12 @@ var (
 	passStampsCommand = &partition.Command{Op: 0xdd, Name: "site.pass-stamps", Effect: partition.Deletes, Replication: partition.Local, Run: runPassStamps}
 )
 
-// aheadScope is that of the latest stamp that was ahead when it was applied.
-func aheadScope(account string) string { return "$ahead/" + account }
+// aheadStamps has the latest stamp of each account that was ahead when it was applied.
+var aheadStamps = partition.NewNumberRegister[base.Ticks]("$ahead/")
 
 func runReadDates(tx partition.Tx, request partition.Request) ([]byte, error) {
 	present, _ := tx.Present()
-	latest := max(uint64(base.TicksOf(tx.Now())), tx.MinVersion(aheadScope(string(request.Args))))
+	latest := uint64(max(base.TicksOf(tx.Now()), aheadStamps.Get(tx.MinVersions(), string(request.Args))))
 	return append(wire.AppendUint(wire.AppendInt(nil, int64(base.TicksOf(present))), latest), tx.Bounds().End...), nil
 }
 
@@ -56,10 +56,10 @@ func LatestDate(ctx context.Context, executor partition.Executor, account string
 
 func runPassStamps(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Lock()
-	scope := aheadScope(string(request.Args))
-	if ahead := tx.MinVersion(scope); ahead != 0 {
-		tx.DateAfter(base.Ticks(ahead).Time())
-		tx.RaiseMinVersion(partition.Guard{Scope: scope}) // This logs a record, which has the new time.
+	account := string(request.Args)
+	if ahead := aheadStamps.Get(tx.MinVersions(), account); ahead != 0 {
+		tx.DateAfter(ahead.Time())
+		aheadStamps.Raise(tx, account, 0) // This logs a record, which has the new time.
 	}
 	return append([]byte(nil), tx.Bounds().End...), nil
 }

@@ -35,10 +35,11 @@ func markKey(boundary []byte) []byte {
 	return partition.AppendEntryRow(boundary, partition.MarkChannel, 0)
 }
 
-// unsynced is a guard that a range admits unless it knows that it has had the replica with that stamp.
-func unsynced(account string, term uint32, stamp base.Ticks) partition.Guard {
-	return partition.Guard{Scope: fmt.Sprint("$synced/", account, "/", term), Version: uint64(stamp)}
-}
+// syncedBelow has, for each linkName, the stamp below which a range knows that it has had every replica.
+var syncedBelow = partition.NewNumberRegister[base.Ticks]("$synced/")
+
+// linkName names an account's link in one term.
+func linkName(account string, term uint32) string { return fmt.Sprint(account, "/", term) }
 
 // runApply takes as many of the items in its range as one command can. They are sorted by their keys, and it replies with the key at which to go on.
 func runApply(tx partition.Tx, request partition.Request) ([]byte, error) {
@@ -48,7 +49,7 @@ func runApply(tx partition.Tx, request partition.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if standing := tx.Standing(account); standing.Term != term || standing.Role != partition.Secondary {
+	if siteRole := tx.SiteRole(account); siteRole.Term != term || siteRole.Role != partition.Secondary {
 		return nil, errOtherTerm
 	}
 	items = slices.DeleteFunc(items, func(i item) bool { return !tx.Bounds().Contains(i.Key) })
@@ -68,11 +69,11 @@ func runApply(tx partition.Tx, request partition.Request) ([]byte, error) {
 	if tx.LeastVersion() > args.Uint() {
 		return nil, partition.ErrDiverged
 	}
-	if args.Len() > 0 && args.Uint() < tx.Standing(account).Guard(account).Version { // The front-end has gone by an old copy of the link's secret.
+	if args.Len() > 0 && args.Uint() < tx.SiteRole(account).Version() { // The front-end has gone by an old copy of the link's secret.
 		return nil, errOtherTerm
 	}
 	present, _ := tx.Present()
-	notSynced, latest := unsynced(account, term, 0), base.TicksOf(present.Add(maxEarly))
+	link, latest := linkName(account, term), base.TicksOf(present.Add(maxEarly))
 	if args.Len() > 0 && base.Ticks(args.Int()) <= latest { // The primary's calendar is not ahead, though its stamps may be.
 		ahead := latest
 		for _, i := range items {
@@ -80,12 +81,12 @@ func runApply(tx partition.Tx, request partition.Request) ([]byte, error) {
 		}
 		if ahead > latest {
 			latest = ahead
-			tx.RaiseMinVersion(partition.Guard{Scope: aheadScope(account), Version: uint64(ahead)})
+			aheadStamps.Raise(tx, account, ahead)
 		}
 	}
 	for spent := 0; len(items) > 0; {
 		chain := firstChain(items)
-		a := applier{tx: tx, term: term, notSynced: notSynced, latest: latest, boundary: chain[0].boundary(), rows: map[string]*partition.Row{}, spent: spent}
+		a := applier{tx: tx, term: term, link: link, latest: latest, boundary: chain[0].boundary(), rows: map[string]*partition.Row{}, spent: spent}
 		if stoppedAt, err := a.applyAll(chain); stoppedAt != nil || err != nil {
 			return stoppedAt, err
 		}
@@ -96,11 +97,11 @@ func runApply(tx partition.Tx, request partition.Request) ([]byte, error) {
 
 // applier applies the replicas of one partition key, and writes only what they come to.
 type applier struct {
-	tx        partition.Tx
-	term      uint32
-	notSynced partition.Guard
-	latest    base.Ticks // No later stamp is applied.
-	boundary  []byte
+	tx       partition.Tx
+	term     uint32
+	link     string     // As linkName gives it.
+	latest   base.Ticks // No later stamp is applied.
+	boundary []byte
 
 	rows    map[string]*partition.Row // By name, as the replicas so far have left them. A deleted one is nil.
 	removed bool                      // They have deleted something.
@@ -124,9 +125,8 @@ func (a *applier) applyAll(chain []item) (stoppedAt []byte, err error) {
 	last := stored
 	for ; len(chain) > 0 && stoppedAt == nil; chain = chain[1:] {
 		i := chain[0]
-		a.notSynced.Version = uint64(i.Stamp())
 		switch {
-		case i.Stamp() <= last || !a.notSynced.Passes(a.tx):
+		case i.Stamp() <= last || i.Stamp() < syncedBelow.Get(a.tx.MinVersions(), a.link):
 		case i.Stamp() > a.latest:
 			return nil, errEarly
 		case len(i.Value) == 0: // It has a message to itself.
@@ -301,7 +301,7 @@ func ExpireMark(tx partition.Tx, key []byte) error {
 		return err
 	}
 	account := string(keys.Tenant(keys.Boundary(key)))
-	if term, stamp := parseMark(mark); term == tx.Standing(account).Term && unsynced(account, term, stamp).Passes(tx) {
+	if term, stamp := parseMark(mark); term == tx.SiteRole(account).Term && stamp >= syncedBelow.Get(tx.MinVersions(), linkName(account, term)) {
 		mark.ExpiresAt = tx.RunTime().Add(2 * markLife).Truncate(markLife)
 		tx.Put(key, mark)
 	} else {

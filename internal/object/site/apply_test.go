@@ -12,6 +12,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/objecttest"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/test/must"
@@ -23,12 +24,12 @@ const name, testKey = "acct", "acct/table/t/1/p"
 type secondary struct {
 	*testing.T
 	*objecttest.Store
-	link account.Link
+	link replication.Link
 }
 
 func newSecondary(t *testing.T) secondary {
-	s := secondary{t, objecttest.NewStore(), account.Link{Standing: partition.Standing{Term: 1, Role: partition.Secondary}, Secret: []byte("secret")}}
-	s.raise(s.link.Standing.Guard(name))
+	s := secondary{t, objecttest.NewStore(), replication.Link{Site: partition.SiteRole{Term: 1, Role: partition.Secondary}, Secret: []byte("secret")}}
+	s.raise(partition.SiteRoles.Guard(name, s.link.Site))
 	return s
 }
 
@@ -47,7 +48,7 @@ func change(stamp base.Ticks, value string) item {
 }
 
 func (s secondary) receive(items ...item) error {
-	receiver := Receiver{Accounts: account.Registry{Executor: s.Store}, Reload: func() (*account.Link, error) { return &s.link, nil }}
+	receiver := Receiver{Accounts: account.Registry{Executor: s.Store}, Reload: func() (*replication.Link, error) { return &s.link, nil }}
 	return receiver.Receive(s.Context(), name, &s.link, s.link.Secret, appendItems(new(Courier).newDataMessage(itemsMessage, s.link), items))
 }
 
@@ -75,7 +76,7 @@ func TestARepeatChangesNothingEvenOnceItsMarkHasGone(t *testing.T) {
 		s.expect("", change(2, "b"))
 	}
 	expectMarks(1)
-	s.raise(unsynced(name, 1, 4))
+	s.raise(syncedBelow.Guard(linkName(name, 1), 4))
 	expectMarks(0)
 	s.expect("c", change(4, "c"))
 }
@@ -96,7 +97,10 @@ func TestTheSecondaryRefusesWhatItCannotApplySafely(t *testing.T) {
 	for want, spoil := range map[*partition.Refusal]func(secondary) base.Ticks{
 		errEarly:              func(s secondary) base.Ticks { return base.TicksOf(s.Now().Add(maxEarly + time.Second)) },
 		partition.ErrDiverged: func(s secondary) base.Ticks { s.LeastVersion.Store(9); return 1 },
-		errOtherTerm:          func(s secondary) base.Ticks { s.raise(partition.Standing{Term: 2}.Guard(name)); return 1 },
+		errOtherTerm: func(s secondary) base.Ticks {
+			s.raise(partition.SiteRoles.Guard(name, partition.SiteRole{Term: 2}))
+			return 1
+		},
 	} {
 		s := newSecondary(t)
 		if err := s.receive(change(spoil(s), "a")); !is(err, want) {
@@ -113,7 +117,7 @@ func TestTheSecondaryRefusesWhatItCannotApplySafely(t *testing.T) {
 
 func TestARangeTakesNoChangeOfATermThatItHasNotReached(t *testing.T) {
 	s := newSecondary(t)
-	s.link.Standing.Term++
+	s.link.Site.Term++
 	if err := s.receive(change(1, "a")); !is(err, errOtherTerm) {
 		t.Errorf("got %v, want %v", err, errOtherTerm)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/wire"
@@ -45,7 +46,7 @@ func runCompareClock(tx partition.Tx, request partition.Request) ([]byte, error)
 		return nil, reading.Err()
 	}
 	skew := tx.Skew(name)
-	return wire.AppendUint(nil, skew.Then(skew.By-lead-clockMargin).Guard(name).Version), nil
+	return wire.AppendUint(nil, skew.Then(skew.By-lead-clockMargin).Version()), nil
 }
 
 // followClock sets the account's run time by a reading of the primary's, while this site is its secondary in that term.
@@ -64,8 +65,8 @@ func followClock(ctx context.Context, accounts account.Registry, name string, te
 	}
 	version := wire.NewReader(reply)
 	skew := partition.SkewOf(version.Uint())
-	_, err = changeLink(ctx, accounts, name, func(l *account.Link) error {
-		if l.Standing.Term != term || l.Standing.Role != partition.Secondary {
+	_, err = changeLink(ctx, accounts, name, func(l *replication.Link) error {
+		if l.Site.Term != term || l.Site.Role != partition.Secondary {
 			return errOtherTerm
 		}
 		l.Skew = partition.Skew{Change: max(skew.Change, l.Skew.Change+1), By: skew.By}
@@ -101,14 +102,14 @@ func (c clockTold) isRecent() bool {
 
 // tellClock comes before a server's first shipments, so that no timer from after an outage arrives before the secondary knows
 // how much of that was counted. It comes before each Progress too, so that the Last Sync Time covers it.
-func (s *Shipper) tellClock(ctx context.Context, name string, link account.Link, shipments []shipment) error {
+func (s *Shipper) tellClock(ctx context.Context, name string, link replication.Link, shipments []shipment) error {
 	if len(shipments) == 0 {
 		return nil
 	}
 	progress := keys.Boundary(progressKey(name))
 	hasProgress := slices.ContainsFunc(shipments, func(one shipment) bool { return bytes.Equal(keys.Boundary(one.Key), progress) })
 	stored, _ := s.toldAt.Load(name)
-	if told, _ := stored.(clockTold); told.term == link.Standing.Term && told.isRecent() && !hasProgress {
+	if told, _ := stored.(clockTold); told.term == link.Site.Term && told.isRecent() && !hasProgress {
 		return nil
 	}
 	began := time.Now()
@@ -117,7 +118,7 @@ func (s *Shipper) tellClock(ctx context.Context, name string, link account.Link,
 		err = s.courier.post(ctx, link, append(s.courier.newDataMessage(clockMessage, link), reading...))
 	}
 	if err == nil {
-		s.toldAt.Store(name, clockTold{link.Standing.Term, began})
+		s.toldAt.Store(name, clockTold{link.Site.Term, began})
 	}
 	return err
 }

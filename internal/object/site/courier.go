@@ -19,7 +19,7 @@ import (
 
 	"strake/internal/certs"
 	"strake/internal/format"
-	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 )
 
@@ -69,7 +69,7 @@ func (c *Courier) Run(ctx context.Context) {
 }
 
 // choose returns one of a link's endpoints, and a client that trusts it.
-func (c *Courier) choose(link account.Link) (string, *http.Client) {
+func (c *Courier) choose(link replication.Link) (string, *http.Client) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	trust := string(link.Authority) + strings.Join(link.RevokedKeys, " ")
@@ -106,7 +106,7 @@ func (c *Courier) newClient(authority []byte, revokedKeys []string) *http.Client
 }
 
 // post fails with a *partition.Refusal if the other site has refused the message.
-func (c *Courier) post(ctx context.Context, link account.Link, message []byte) error {
+func (c *Courier) post(ctx context.Context, link replication.Link, message []byte) error {
 	if len(link.Peers) == 0 {
 		return errors.New("none of the other site's front-ends is known; run strake site link again")
 	}

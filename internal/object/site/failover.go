@@ -13,6 +13,7 @@ import (
 	"strake/internal/object/catalog"
 	"strake/internal/object/events"
 	"strake/internal/object/queue"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -24,22 +25,22 @@ const maxDrain = 20 * time.Second
 // FailOver makes the secondary the primary, and the primary its secondary. Nothing is lost.
 func (p Pair) FailOver(ctx context.Context) error {
 	from, to, err := p.links(ctx)
-	switch first, second, sameTerm := from.State(), to.State(), from.Standing.Term == to.Standing.Term; {
+	switch first, second, sameTerm := from.State(), to.State(), from.Site.Term == to.Site.Term; {
 	case err != nil:
 		return err
 	case !to.Accepts(from.Secret):
 		return fmt.Errorf("the two sites do not replicate %s between them", p.Account)
 	case from.Seeding || to.Seeding:
 		return fmt.Errorf("the secondary of %s is still being seeded", p.Account)
-	case first.Sends() && second == account.Secondary && sameTerm:
+	case first.Sends() && second == replication.Secondary && sameTerm:
 		from, err = p.demote(ctx, from, to)
-	case first == account.Secondary && second == account.Primary && sameTerm:
+	case first == replication.Secondary && second == replication.Primary && sameTerm:
 		return p.To.enforce(ctx, p.Account, to)
-	case first == account.Secondary && (second == account.TakingOver && sameTerm || second == account.Secondary && to.Standing.Term+1 == from.Standing.Term):
+	case first == replication.Secondary && (second == replication.TakingOver && sameTerm || second == replication.Secondary && to.Site.Term+1 == from.Site.Term):
 		err = p.From.enforce(ctx, p.Account, from)
-	case first == account.Secondary && second.Sends():
+	case first == replication.Secondary && second.Sends():
 		return errors.New("a failover in the other direction was interrupted; run that again, or call it off with strake site resume at the second site")
-	case first.Is(account.Secondary, account.TakingOver) && second == account.Secondary:
+	case first.Is(replication.Secondary, replication.TakingOver) && second == replication.Secondary:
 		return errors.New("a failover in the other direction was interrupted; run that again first")
 	default:
 		return fmt.Errorf("the two sites do not replicate %s between them: the first is %s, and the second %s", p.Account, first, second)
@@ -47,15 +48,15 @@ func (p Pair) FailOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return p.To.promote(ctx, p.Account, to, from.Standing.Term, partition.Primary)
+	return p.To.promote(ctx, p.Account, to, from.Site.Term, partition.Primary)
 }
 
 // demote stops the primary's writes, waits until the secondary has them all, and makes the primary a secondary in the next term.
-func (p Pair) demote(ctx context.Context, from, to account.Link) (_ account.Link, err error) {
+func (p Pair) demote(ctx context.Context, from, to replication.Link) (_ replication.Link, err error) {
 	if err := p.checkNoLead(ctx); err != nil {
 		return from, err
 	}
-	if from.State() == account.Primary {
+	if from.State() == replication.Primary {
 		if err := p.checkCanFailOver(ctx); err != nil {
 			return from, err
 		}
@@ -70,17 +71,17 @@ func (p Pair) demote(ctx context.Context, from, to account.Link) (_ account.Link
 		{partition.Draining, events.Channels(), "blob events are still waiting"},
 		{partition.Frozen, []partition.Channel{partition.ReplicaChannel}, "the secondary has not caught up"},
 	} {
-		if from, err = p.From.move(ctx, p.Account, from, from.Standing.Then(stage.role)); err != nil {
+		if from, err = p.From.move(ctx, p.Account, from, from.Site.Then(stage.role)); err != nil {
 			return from, err
 		}
 		if cause := p.From.awaitEmpty(draining, p.Account, stage.channels); cause != nil {
-			if _, err := p.From.move(ctx, p.Account, from, from.Standing.Then(partition.Primary)); err != nil {
+			if _, err := p.From.move(ctx, p.Account, from, from.Site.Then(partition.Primary)); err != nil {
 				return from, err
 			}
 			return from, fmt.Errorf("the failover has been called off, and the primary takes writes again: %s: %w", stage.what, cause)
 		}
 	}
-	if err := cmp.Or(p.checkNoLead(ctx), p.copyAccount(ctx, to), p.copyClock(ctx, to.Standing.Term)); err != nil {
+	if err := cmp.Or(p.checkNoLead(ctx), p.copyAccount(ctx, to), p.copyClock(ctx, to.Site.Term)); err != nil {
 		return from, err
 	}
 	return p.handOver(ctx, from)
@@ -108,7 +109,7 @@ func (p Pair) checkCanFailOver(ctx context.Context) error {
 }
 
 // promote first has every range stop applying the replicas of the last term.
-func (s Site) promote(ctx context.Context, name string, link account.Link, term uint32, role partition.Role) (err error) {
+func (s Site) promote(ctx context.Context, name string, link replication.Link, term uint32, role partition.Role) (err error) {
 	var lead time.Duration
 	if role == partition.Alone {
 		lead, err = Lead(ctx, s.Accounts.Executor, name)
@@ -116,16 +117,16 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 	if err != nil {
 		return err
 	}
-	link, err = s.change(ctx, name, link, func(l *account.Link) {
+	link, err = s.change(ctx, name, link, func(l *replication.Link) {
 		// The skew allows a little lead over the primary, and may not allow for that of a range yet. Timers would end early by both.
-		if l.State() != account.Seizing {
+		if l.State() != replication.Seizing {
 			l.Skew = l.Skew.Then(l.Skew.By - lead - maxClockLead)
 		}
-		if role == partition.Alone && l.State() != account.Seizing {
+		if role == partition.Alone && l.State() != replication.Seizing {
 			l.Outrank()
 			l.Part(term, true)
 		}
-		l.Standing = partition.Standing{Term: term, Role: partition.Frozen}
+		l.Site = partition.SiteRole{Term: term, Role: partition.Frozen}
 	})
 	if err != nil {
 		return err
@@ -134,7 +135,7 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 		return err
 	}
 	if role == partition.Alone {
-		if err := s.allowForLoss(ctx, name, link.Standing); err != nil {
+		if err := s.allowForLoss(ctx, name, link.Site); err != nil {
 			return err
 		}
 		if err := s.confirmAccess(ctx, name, link); err != nil {
@@ -145,18 +146,18 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 	if err := cmp.Or(s.Accounts.EnforceAll(ctx, name), wait.Sleep(ctx, max(maxEarly, maxRunTimeApart))); err != nil {
 		return err
 	}
-	_, err = s.move(ctx, name, link, link.Standing.Then(role))
+	_, err = s.move(ctx, name, link, link.Site.Then(role))
 	return err
 }
 
 // confirmAccess comes while the site is Seizing, since it has missed whatever the primary withdrew after the Last Sync Time.
-func (s Site) confirmAccess(ctx context.Context, name string, link account.Link) error {
+func (s Site) confirmAccess(ctx context.Context, name string, link replication.Link) error {
 	choice := account.Keep
 	if s.RenewAccess {
 		choice = account.Renew
 	}
-	return s.Accounts.ConfirmForPromotion(ctx, name, choice, func(now account.Link) error {
-		if now.Standing != link.Standing {
+	return s.Accounts.ConfirmForPromotion(ctx, name, choice, func(now replication.Link) error {
+		if now.Site != link.Site {
 			return errLinkChanged
 		}
 		return nil
@@ -164,7 +165,7 @@ func (s Site) confirmAccess(ctx context.Context, name string, link account.Link)
 }
 
 // allowForLoss mends what spans partition keys, each of which may have lost more or less of its history.
-func (s Site) allowForLoss(ctx context.Context, name string, standing partition.Standing) error {
+func (s Site) allowForLoss(ctx context.Context, name string, siteRole partition.SiteRole) error {
 	executor := s.Accounts.Executor
 	err := cmp.Or(catalog.New(catalog.Containers, executor).Leap(ctx, name), catalog.New(catalog.Tables, executor).Leap(ctx, name))
 	for left := catalog.Containers.EntryKeys(name); err == nil && !isOver(left); {
@@ -173,7 +174,7 @@ func (s Site) allowForLoss(ctx context.Context, name string, standing partition.
 	if err != nil {
 		return err
 	}
-	return cmp.Or(queue.Client{Executor: executor}.Leap(ctx, name), events.TakeCopies(ctx, executor, name, standing), takeRenameCopies(ctx, executor, name))
+	return cmp.Or(queue.Client{Executor: executor}.Leap(ctx, name), events.TakeCopies(ctx, executor, name, siteRole), takeRenameCopies(ctx, executor, name))
 }
 
 var errMayLackWrites = errors.New("since the link was made, this site has had a rebuild of its coordinators, a forced recovery or a forced seal, " +
@@ -186,16 +187,16 @@ func (s Site) Seize(ctx context.Context, name string) error {
 		return err
 	}
 	switch link.State() {
-	case account.Wiping, account.Filling:
+	case replication.Wiping, replication.Filling:
 		return fmt.Errorf("this site has only part of %s, since it is still being seeded", name)
-	case account.Secondary, account.Detached:
+	case replication.Secondary, replication.Detached:
 		if least, err := LeastVersion(ctx, s.Accounts.Executor, name); err != nil || hasDiverged(link, least) && !s.AcceptDataLoss {
 			return cmp.Or(err, errMayLackWrites)
 		}
-		return s.promote(ctx, name, link, link.Standing.Term+1, partition.Alone)
-	case account.TakingOver, account.Seizing:
-		return s.promote(ctx, name, link, link.Standing.Term, partition.Alone)
-	case account.Promoted:
+		return s.promote(ctx, name, link, link.Site.Term+1, partition.Alone)
+	case replication.TakingOver, replication.Seizing:
+		return s.promote(ctx, name, link, link.Site.Term, partition.Alone)
+	case replication.Promoted:
 		return s.enforce(ctx, name, link)
 	}
 	return fmt.Errorf("this site is not the secondary of %s, but %s", name, link.State())
@@ -210,21 +211,21 @@ func (s Site) Resume(ctx context.Context, name string) error {
 	if !link.State().Sends() {
 		return fmt.Errorf("this site is not the primary of %s, but %s", name, link.State())
 	}
-	_, err = s.move(ctx, name, link, link.Standing.Then(partition.Primary))
+	_, err = s.move(ctx, name, link, link.Site.Then(partition.Primary))
 	return err
 }
 
 // depose is for a site that has learnt that the other has been promoted over it.
-func depose(l *account.Link) {
-	l.Standing, l.Deposed = l.Standing.Then(partition.Frozen), true
+func depose(l *replication.Link) {
+	l.Site, l.Deposed = l.Site.Then(partition.Frozen), true
 	l.Outranked = slices.DeleteFunc(slices.Clone(l.Outranked), l.Accepts)
-	l.Partings = slices.DeleteFunc(slices.Clone(l.Partings), func(p account.Parting) bool { return l.Accepts(p.Secret) })
+	l.Partings = slices.DeleteFunc(slices.Clone(l.Partings), func(p replication.Parting) bool { return l.Accepts(p.Secret) })
 }
 
 // giveWay follows ErrSuperseded, in answer to a message of the given link. One that was late for a planned failover gets that too, and changes nothing.
-func giveWay(ctx context.Context, accounts account.Registry, name string, sent account.Link) error {
-	_, err := changeLink(ctx, accounts, name, func(l *account.Link) error {
-		if l.Standing.Term != sent.Standing.Term || !l.State().Sends() && l.State() != account.TakingOver {
+func giveWay(ctx context.Context, accounts account.Registry, name string, sent replication.Link) error {
+	_, err := changeLink(ctx, accounts, name, func(l *replication.Link) error {
+		if l.Site.Term != sent.Site.Term || !l.State().Sends() && l.State() != replication.TakingOver {
 			return errLinkChanged
 		}
 		depose(l)

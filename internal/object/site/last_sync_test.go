@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"strake/internal/base"
-	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/objecttest"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/wire"
 	"strake/test/must"
@@ -75,7 +75,7 @@ func TestARangeThatIsAheadHoldsUpNoSeedAndMisleadsNoLastSyncTime(t *testing.T) {
 	must.Succeed(t, w.pair(0).Link(t.Context(), false))
 	k, ranges := w.keeper(0), &unevenRanges{Store: w.rows[0]}
 	k.Executor = ranges
-	if last := w.syncFor(k, 8); w.state(1) != account.Secondary || w.rows[0].Now().Sub(last).Abs() > time.Second {
+	if last := w.syncFor(k, 8); w.state(1) != replication.Secondary || w.rows[0].Now().Sub(last).Abs() > time.Second {
 		t.Fatalf("the other site is %s, as of %s", w.state(1), last)
 	}
 	written := w.rows[0].Now()
@@ -116,7 +116,7 @@ func TestTheLastSyncTimeGoesOnAndStaysOutOfTheFuture(t *testing.T) {
 
 func TestALastSyncTimeFromTheFutureIsNotShown(t *testing.T) {
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
-		stored := Progress{Term: w.link(1).Standing.Term, LastSync: base.TicksOf(w.rows[1].Now())}
+		stored := Progress{Term: w.link(1).Site.Term, LastSync: base.TicksOf(w.rows[1].Now())}
 		must.Succeed(w, stored.write(ctx, w.rows[1], acme))
 		w.rows[1].StepCalendar(-time.Hour)
 		for clocksAhead, want := range map[time.Duration]base.Ticks{0: 0, time.Hour: stored.LastSync} {

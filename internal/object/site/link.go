@@ -11,6 +11,7 @@ import (
 
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/wire"
@@ -25,7 +26,7 @@ func (p Pair) Link(ctx context.Context, discard bool) error {
 	switch {
 	case err != nil:
 		return err
-	case from.State().Is(account.Seeding, account.Primary) && to.State().Is(account.Filling, account.Secondary) && to.Accepts(from.Secret) && from.Standing.Term == to.Standing.Term:
+	case from.State().Is(replication.Seeding, replication.Primary) && to.State().Is(replication.Filling, replication.Secondary) && to.Accepts(from.Secret) && from.Site.Term == to.Site.Term:
 		return p.renew(ctx, from, to)
 	case !from.State().IsAlone():
 		return fmt.Errorf("the first site is %s for %s, and must be alone", from.State(), p.Account)
@@ -34,8 +35,8 @@ func (p Pair) Link(ctx context.Context, discard bool) error {
 		return err
 	}
 	// The step keeps any other link that has begun from ending.
-	from, err = p.From.change(ctx, p.Account, from, func(l *account.Link) {
-		l.Standing, l.Lineage = l.Standing.Then(partition.Alone), cmp.Or(l.Lineage, rand.Text())
+	from, err = p.From.change(ctx, p.Account, from, func(l *replication.Link) {
+		l.Site, l.Lineage = l.Site.Then(partition.Alone), cmp.Or(l.Lineage, rand.Text())
 	})
 	if err == nil {
 		to, err = p.claim(ctx, from, to, discard)
@@ -50,15 +51,15 @@ func (p Pair) Link(ctx context.Context, discard bool) error {
 	if err != nil {
 		return err
 	}
-	_, err = p.From.change(ctx, p.Account, from, func(l *account.Link) {
-		*l = l.Next(partition.Standing{Term: to.Standing.Term, Role: partition.Primary})
+	_, err = p.From.change(ctx, p.Account, from, func(l *replication.Link) {
+		*l = l.Next(partition.SiteRole{Term: to.Site.Term, Role: partition.Primary})
 		l.Seeding, l.Secret, l.LeastVersion, l.Past = true, to.Secret, least, 0
 		p.To.introduce(l)
 	})
 	return err
 }
 
-func (s Site) introduce(other *account.Link) {
+func (s Site) introduce(other *replication.Link) {
 	other.Peers, other.Authority, other.RevokedKeys = s.Endpoints, s.Authority, union(other.RevokedKeys, s.RevokedKeys)
 }
 
@@ -67,7 +68,7 @@ func union(a, b []string) []string {
 }
 
 // checkCanLink also gives the second site the account, if it has none.
-func (p Pair) checkCanLink(ctx context.Context, from, to account.Link, discard bool) error {
+func (p Pair) checkCanLink(ctx context.Context, from, to replication.Link, discard bool) error {
 	first, second, err := p.loadBoth(ctx)
 	if err := cmp.Or(err, checkFormats(first.Format(), second.Format())); err != nil {
 		return err
@@ -91,7 +92,7 @@ func (p Pair) checkCanLink(ctx context.Context, from, to account.Link, discard b
 }
 
 // checkCanWipe fails with account.ErrNotEmpty if the second site holds anything that may not be deleted.
-func (p Pair) checkCanWipe(ctx context.Context, from, to account.Link, discard bool) error {
+func (p Pair) checkCanWipe(ctx context.Context, from, to replication.Link, discard bool) error {
 	var objection string
 	switch {
 	case to.Lineage == "" || to.Lineage != from.Lineage: // What it holds may be the only copy, and under retention.
@@ -135,29 +136,29 @@ func (s Site) checkNoRestore(ctx context.Context, name string) error {
 
 // isCopyFor reports whether a site is known to hold no later state of the account than the other of its lineage.
 // One that has taken writes is so only by how its last link ended, and only for the other site of that link.
-func isCopyFor(l, other account.Link) bool {
-	otherEndedIt := pastOf(other) == account.WasPrimary && len(l.EndedSecret) > 0 && bytes.Equal(l.EndedSecret, other.EndedSecret)
+func isCopyFor(l, other replication.Link) bool {
+	otherEndedIt := pastOf(other) == replication.WasPrimary && len(l.EndedSecret) > 0 && bytes.Equal(l.EndedSecret, other.EndedSecret)
 	switch state, past := l.State(), pastOf(l); {
 	case state.IsCopy():
 		return true
-	case !state.IsAlone() && state != account.Claimed:
+	case !state.IsAlone() && state != replication.Claimed:
 		return other.Outranks(l.Secret)
-	case past == account.WasPromoted:
+	case past == replication.WasPromoted:
 		return false
-	case past == account.WasPrimary: // The other must have been promoted before this one ended the link.
-		return pastOf(other) == account.WasPromoted && other.Outranks(l.EndedSecret) && other.EndedAt <= l.EndedAt
-	case past == account.WasDeposed:
+	case past == replication.WasPrimary: // The other must have been promoted before this one ended the link.
+		return pastOf(other) == replication.WasPromoted && other.Outranks(l.EndedSecret) && other.EndedAt <= l.EndedAt
+	case past == replication.WasDeposed:
 		return other.Outranks(l.EndedSecret) || otherEndedIt
 	}
 	return otherEndedIt
 }
 
 // claim shuts clients out of the second site. It then repeats the checks that a client, or a link in the other direction, may have overtaken.
-func (p Pair) claim(ctx context.Context, from, to account.Link, discard bool) (account.Link, error) {
-	to, err := p.To.change(ctx, p.Account, to, func(l *account.Link) {
+func (p Pair) claim(ctx context.Context, from, to replication.Link, discard bool) (replication.Link, error) {
+	to, err := p.To.change(ctx, p.Account, to, func(l *replication.Link) {
 		if l.State().IsAlone() {
 			l.Past = pastOf(*l)
-			*l = l.Next(partition.Standing{Term: l.Standing.Term + 1, Role: partition.Frozen})
+			*l = l.Next(partition.SiteRole{Term: l.Site.Term + 1, Role: partition.Frozen})
 			l.Seeding, l.Deposed = true, true
 		} else if l.State().Sends() {
 			depose(l)
@@ -167,12 +168,12 @@ func (p Pair) claim(ctx context.Context, from, to account.Link, discard bool) (a
 		return to, err
 	}
 	latest, err := p.From.link(ctx, p.Account)
-	if err == nil && latest.Standing != from.Standing {
+	if err == nil && latest.Site != from.Site {
 		err = errLinkChanged
 	} else if err == nil {
 		err = p.checkCanWipe(ctx, latest, to, discard)
 	}
-	if to.State() == account.Claimed && (err == errLinkChanged || errors.Is(err, account.ErrNotEmpty)) {
+	if to.State() == replication.Claimed && (err == errLinkChanged || errors.Is(err, account.ErrNotEmpty)) {
 		_, undoErr := p.To.change(ctx, p.Account, to, end)
 		err = errors.Join(err, undoErr)
 	}
@@ -180,16 +181,16 @@ func (p Pair) claim(ctx context.Context, from, to account.Link, discard bool) (a
 }
 
 // makeSecondary wipes the second site, and gives it the account's keys and settings.
-func (p Pair) makeSecondary(ctx context.Context, from, to account.Link) (account.Link, error) {
+func (p Pair) makeSecondary(ctx context.Context, from, to replication.Link) (replication.Link, error) {
 	least, err := LeastVersion(ctx, p.To.Accounts.Executor, p.Account)
 	if err == nil {
-		to, err = p.To.wipe(ctx, p.Account, to, max(from.Standing.Term, to.Standing.Term)+1)
+		to, err = p.To.wipe(ctx, p.Account, to, max(from.Site.Term, to.Site.Term)+1)
 	}
 	if err != nil {
 		return to, err
 	}
-	to, err = p.To.change(ctx, p.Account, to, func(l *account.Link) {
-		l.Standing, l.Deposed, l.Lineage, l.LeastVersion = l.Standing.Then(partition.Secondary), false, from.Lineage, least
+	to, err = p.To.change(ctx, p.Account, to, func(l *replication.Link) {
+		l.Site, l.Deposed, l.Lineage, l.LeastVersion = l.Site.Then(partition.Secondary), false, from.Lineage, least
 		p.From.introduce(l)
 	})
 	if err != nil {
@@ -199,9 +200,9 @@ func (p Pair) makeSecondary(ctx context.Context, from, to account.Link) (account
 }
 
 // wipe deletes the account's rows in a new term, and leaves the site Wiping.
-func (s Site) wipe(ctx context.Context, name string, link account.Link, term uint32) (account.Link, error) {
-	link, err := s.change(ctx, name, link, func(l *account.Link) {
-		*l = l.Next(partition.Standing{Term: term, Role: partition.Frozen})
+func (s Site) wipe(ctx context.Context, name string, link replication.Link, term uint32) (replication.Link, error) {
+	link, err := s.change(ctx, name, link, func(l *replication.Link) {
+		*l = l.Next(partition.SiteRole{Term: term, Role: partition.Frozen})
 		l.Seeding, l.Deposed, l.Secret, l.Past, l.WipedIn = true, true, []byte(rand.Text()), 0, term
 	})
 	if err == nil {
@@ -210,7 +211,7 @@ func (s Site) wipe(ctx context.Context, name string, link account.Link, term uin
 	if err != nil {
 		return link, err
 	}
-	executor, args := s.Accounts.Executor, wire.AppendUint(wire.AppendBytes(nil, name), link.Standing.Guard(name).Version)
+	executor, args := s.Accounts.Executor, wire.AppendUint(wire.AppendBytes(nil, name), link.Site.Version())
 	err = walk(ctx, executor, name, func(ctx context.Context, left keys.Interval) ([]byte, error) {
 		return visitRows(ctx, executor, left, wipeCommand, args)
 	})
@@ -221,7 +222,7 @@ func (s Site) wipe(ctx context.Context, name string, link account.Link, term uin
 }
 
 // renew is Link for sites that are linked already.
-func (p Pair) renew(ctx context.Context, from, to account.Link) error {
+func (p Pair) renew(ctx context.Context, from, to replication.Link) error {
 	to, err := p.To.change(ctx, p.Account, to, p.From.introduce)
 	if err == nil {
 		err = p.copyAccount(ctx, to)
@@ -236,28 +237,28 @@ func (p Pair) renew(ctx context.Context, from, to account.Link) error {
 }
 
 // checkHasNotDiverged comes last, since even a link that has stopped has a secret to replace.
-func (s Site) checkHasNotDiverged(ctx context.Context, name string, link account.Link) error {
+func (s Site) checkHasNotDiverged(ctx context.Context, name string, link replication.Link) error {
 	least, err := LeastVersion(ctx, s.Accounts.Executor, name)
 	if err == nil && least > link.LeastVersion {
-		err = fmt.Errorf("the link has been renewed, but it replicates nothing, since its %s may have forgotten writes in a recovery; see \"A second site\" in docs/reference/limits.md", link.Standing.Role)
+		err = fmt.Errorf("the link has been renewed, but it replicates nothing, since its %s may have forgotten writes in a recovery; see \"A second site\" in docs/reference/limits.md", link.Site.Role)
 	}
 	return err
 }
 
 // replaceSecret goes in steps, after each of which each site accepts the secret that the other shows.
-func (p Pair) replaceSecret(ctx context.Context, from, to account.Link) error {
+func (p Pair) replaceSecret(ctx context.Context, from, to replication.Link) error {
 	old, fresh := from.Secret, []byte(rand.Text())
-	to, err := p.To.change(ctx, p.Account, to, func(l *account.Link) { l.Secret, l.SpareSecret = old, fresh })
+	to, err := p.To.change(ctx, p.Account, to, func(l *replication.Link) { l.Secret, l.SpareSecret = old, fresh })
 	if err == nil {
-		from, err = p.From.change(ctx, p.Account, from, func(l *account.Link) { l.Secret, l.SpareSecret = fresh, old })
+		from, err = p.From.change(ctx, p.Account, from, func(l *replication.Link) { l.Secret, l.SpareSecret = fresh, old })
 	}
 	if err == nil { // The step has its ranges refuse whatever a front-end has admitted by the old secret.
-		_, err = p.To.change(ctx, p.Account, to, func(l *account.Link) {
-			l.Secret, l.SpareSecret, l.Standing = fresh, nil, l.Standing.Then(partition.Secondary)
+		_, err = p.To.change(ctx, p.Account, to, func(l *replication.Link) {
+			l.Secret, l.SpareSecret, l.Site = fresh, nil, l.Site.Then(partition.Secondary)
 		})
 	}
 	if err == nil {
-		_, err = p.From.change(ctx, p.Account, from, func(l *account.Link) { l.SpareSecret = nil })
+		_, err = p.From.change(ctx, p.Account, from, func(l *replication.Link) { l.SpareSecret = nil })
 	}
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/queue"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/test/must"
 )
@@ -79,7 +80,7 @@ func TestDiscardSparesAFirstWriteAtASiteThatWasNeverLinked(t *testing.T) {
 		for range 2 {
 			w.expectRefusal(w.pair(0).Link(t.Context(), true), "never been linked")
 		}
-		if !w.holdsData(1) || w.state(1) != account.Unlinked {
+		if !w.holdsData(1) || w.state(1) != replication.Unlinked {
 			t.Errorf("the second site is %s, and has its write: %t", w.state(1), w.holdsData(1))
 		}
 	})
@@ -103,10 +104,10 @@ func TestPartOfAnAccountIsNeitherOpenedNorBuiltOn(t *testing.T) {
 }
 
 func TestAnUnfinishedPromotionServesNothingAndCannotBeUnlinked(t *testing.T) {
-	for state, changes := range map[account.State]uint64{account.Seizing: 1, account.TakingOver: 5} {
+	for state, changes := range map[replication.State]uint64{replication.Seizing: 1, replication.TakingOver: 5} {
 		withLinkedSites(t, func(ctx context.Context, w *twoSites) {
 			_, _ = w.interrupt(changes, func() error {
-				if state == account.Seizing {
+				if state == replication.Seizing {
 					return w.sites[1].Seize(ctx, acme)
 				}
 				return w.pair(0).FailOver(ctx)
@@ -125,7 +126,7 @@ func TestARepeatedLinkReplacesTheSecret(t *testing.T) {
 		must.Succeed(w, w.pair(0).Link(ctx, false))
 		must.Succeed(w, w.keeper(0).sendAccount(ctx))
 		// This front-end still has the old link.
-		receiver := Receiver{Accounts: w.sites[1].Accounts, Reload: func() (*account.Link, error) { return w.link(1), nil }}
+		receiver := Receiver{Accounts: w.sites[1].Accounts, Reload: func() (*replication.Link, error) { return w.link(1), nil }}
 		change := item{Entry: partition.Entry{Key: partition.AppendEntryRow([]byte("acme/queue/jobs"), partition.ReplicaChannel, 1), Value: new(partition.Replica).AppendTo(nil)}}
 		for _, message := range [][]byte{appendItems(new(Courier).newDataMessage(itemsMessage, *old), []item{change}), newMessage(accountMessage, *old), newMessage(partingMessage, *old)} {
 			w.expectRefusal(receiver.Receive(ctx, acme, old, old.Secret, message), ErrNoSuchLink.Code)
@@ -145,7 +146,7 @@ func TestASiteTakesNothingOfALaterFormatThanItsOwn(t *testing.T) {
 		w.rows[0].Format, w.rows[1].Format = nil, format.NewGate(format.V8)
 		w.expectRefusal(w.keeper(0).sendAccount(ctx), errFormatBehind.Code)
 		must.Succeed(w, w.sites[1].Seize(ctx, acme))
-		if w.meet(0); w.state(0) != account.Deposed {
+		if w.meet(0); w.state(0) != replication.Deposed {
 			w.Errorf("the first site is %s", w.state(0))
 		}
 	})
@@ -190,8 +191,8 @@ func TestNothingIsSentToTheOtherSitesRemovedNode(t *testing.T) {
 		}
 		return reply, err
 	}
-	untold := must.Get(w.sites[1].TellOfRemoval(ctx, func(string) account.Removal {
-		return account.Removal{Endpoints: w.sites[1].Endpoints[:1], Keys: []string{certs.KeyID(removed.Certificate())}}
+	untold := must.Get(w.sites[1].TellOfRemoval(ctx, func(string) replication.Removal {
+		return replication.Removal{Endpoints: w.sites[1].Endpoints[:1], Keys: []string{certs.KeyID(removed.Certificate())}}
 	}))
 	w.expectRefusal(primary.sendAccount(ctx), "has been removed")
 	if peers := w.link(0).Peers; len(untold) > 0 || len(peers) != 1 || heard.Load() != 1 {
@@ -201,7 +202,7 @@ func TestNothingIsSentToTheOtherSitesRemovedNode(t *testing.T) {
 
 func TestASecondaryThatMayHaveForgottenWritesHasNoLastSyncTime(t *testing.T) {
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
-		must.Succeed(w, Progress{Term: w.link(1).Standing.Term, LastSync: 7}.write(ctx, w.rows[1], acme))
+		must.Succeed(w, Progress{Term: w.link(1).Site.Term, LastSync: 7}.write(ctx, w.rows[1], acme))
 		before := must.Get(LastSync(ctx, w.rows[1], acme, *w.link(1)))
 		w.rows[1].LeastVersion.Store(1 << 40)
 		if after := must.Get(LastSync(ctx, w.rows[1], acme, *w.link(1))); before != 7 || after != 0 {
@@ -233,7 +234,7 @@ func TestASecondaryIsToldEvenOnceTheAccountHasBeenDeleted(t *testing.T) {
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
 		must.Succeed(w, errors.Join(w.sites[0].Unlink(ctx, acme), queue.Client{Executor: w.rows[0]}.Delete(ctx, jobs), w.sites[0].Accounts.Delete(ctx, acme)))
 		w.meet(0)
-		if w.state(1) != account.Detached || len(w.link(0).Partings) > 0 {
+		if w.state(1) != replication.Detached || len(w.link(0).Partings) > 0 {
 			w.Errorf("the second site is %s, and the first has %d to tell", w.state(1), len(w.link(0).Partings))
 		}
 	})
@@ -241,14 +242,14 @@ func TestASecondaryIsToldEvenOnceTheAccountHasBeenDeleted(t *testing.T) {
 
 func TestThePromotionOfADetachedSiteDeposesAnEarlierOne(t *testing.T) {
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
-		for changes := uint64(1); w.state(0) != account.Secondary; changes++ {
+		for changes := uint64(1); w.state(0) != replication.Secondary; changes++ {
 			_, _ = w.interrupt(changes, func() error { return w.pair(0).FailOver(ctx) })
 		}
 		must.Succeed(w, w.sites[1].Seize(ctx, acme))
 		w.meet(1)
 		must.Succeed(w, w.sites[0].Seize(ctx, acme))
 		w.meet(1)
-		if w.state(0) != account.Promoted || w.state(1) != account.Deposed {
+		if w.state(0) != replication.Promoted || w.state(1) != replication.Deposed {
 			w.Errorf("the sites are %s and %s", w.state(0), w.state(1))
 		}
 	})
@@ -259,9 +260,9 @@ func TestALosslessRebuildMendsNoLinkThatHadDivergedBefore(t *testing.T) {
 		withLinkedSites(t, func(ctx context.Context, w *twoSites) {
 			const forcedSeal, rebuild = 1 << 32, 1 << 40
 			w.rows[i].LeastVersion.Store(rebuild)
-			must.Succeed(w, errors.Join(w.sites[i].Accounts.Reopen(ctx, acme, account.Keep), KeepLinks(ctx, w.rows[i], forcedSeal, rebuild)))
+			must.Succeed(w, errors.Join(w.sites[i].Accounts.Reopen(ctx, acme, account.Keep), Lossless{}.Then(forcedSeal, rebuild).keepLinks(ctx, w.rows[i])))
 			w.expectRefusal(w.pair(0).Link(ctx, false), "replicates nothing")
-			must.Succeed(w, errors.Join(KeepLinks(ctx, w.rows[i], 0, rebuild), w.pair(0).Link(ctx, false)))
+			must.Succeed(w, errors.Join(Lossless{0, forcedSeal}.Then(forcedSeal, rebuild).keepLinks(ctx, w.rows[i]), w.pair(0).Link(ctx, false)))
 		})
 	}
 }
@@ -280,7 +281,7 @@ func TestAnEmptyMessageWithAReplacedSecretIsRefused(t *testing.T) {
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
 		old := w.link(1)
 		must.Succeed(w, w.pair(0).Link(ctx, false))
-		stale := Receiver{Accounts: w.sites[1].Accounts, Reload: func() (*account.Link, error) { return w.link(1), nil }}
+		stale := Receiver{Accounts: w.sites[1].Accounts, Reload: func() (*replication.Link, error) { return w.link(1), nil }}
 		w.expectRefusal(stale.Receive(ctx, acme, old, old.Secret, newMessage(itemsMessage, *old)), ErrNoSuchLink.Code)
 	})
 }
@@ -326,7 +327,7 @@ func TestDiscardSparesASiteThatWasUnlinkedBeforeFormat8(t *testing.T) {
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
 		must.Succeed(w, errors.Join(w.sites[0].Unlink(ctx, acme), w.sites[1].Seize(ctx, acme)))
 		for _, s := range w.sites {
-			must.Get(s.Accounts.ChangeLink(ctx, acme, func(l *account.Link) error {
+			must.Get(s.Accounts.ChangeLink(ctx, acme, func(l *replication.Link) error {
 				l.EndedAt, l.EndedSecret, l.Past, l.Partings = 0, nil, 0, nil // Format 7 stored none of these.
 				return nil
 			}))

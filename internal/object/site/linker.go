@@ -15,6 +15,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/events"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -66,8 +67,8 @@ type keeper struct {
 	Linker
 	name     string
 	known    account.Snapshot
-	link     account.Link
-	inForce  partition.Standing
+	link     replication.Link
+	inForce  partition.SiteRole
 	skew     partition.Skew // It is in force too.
 	markedAt time.Time
 
@@ -93,24 +94,24 @@ func (k *keeper) step(ctx context.Context) error {
 	if err := k.reload(ctx); err != nil {
 		return err
 	}
-	if standing := k.link.Standing; standing != k.inForce || k.link.Skew != k.skew { // The operator's command may have been interrupted.
+	if siteRole := k.link.Site; siteRole != k.inForce || k.link.Skew != k.skew { // The operator's command may have been interrupted.
 		if err := k.link.PutInForce(ctx, k.Executor, k.name); err != nil {
 			return err
 		}
-		if standing.Role == partition.Alone && k.hasEvents() {
-			if err := events.TakeCopies(ctx, k.Executor, k.name, standing); err != nil {
+		if siteRole.Role == partition.Alone && k.hasEvents() {
+			if err := events.TakeCopies(ctx, k.Executor, k.name, siteRole); err != nil {
 				return err
 			}
 		}
-		if standing.Role == partition.Alone {
+		if siteRole.Role == partition.Alone {
 			if err := k.discardRenameCopies(ctx); err != nil {
 				return err
 			}
 		}
-		if standing.Term != k.inForce.Term {
+		if siteRole.Term != k.inForce.Term {
 			k.seedGoal, k.synced, k.markedAt = seedGoal{}, syncState{}, time.Time{}
 		}
-		k.inForce, k.skew = standing, k.link.Skew
+		k.inForce, k.skew = siteRole, k.link.Skew
 	}
 	return k.playRole(ctx)
 }
@@ -127,7 +128,7 @@ func (k *keeper) playRole(ctx context.Context) error {
 		if err := cmp.Or(err, watchForDivergence(ctx, k.Executor, k.name, k.link)); err != nil {
 			return err
 		}
-		return catalog.RaiseMinVersion(ctx, k.Executor, unsynced(k.name, k.inForce.Term, progress.LastSync+1), access.AccountKeys(k.name))
+		return catalog.RaiseMinVersion(ctx, k.Executor, syncedBelow.Guard(linkName(k.name, k.inForce.Term), progress.LastSync+1), access.AccountKeys(k.name))
 	}
 	return nil
 }
@@ -165,7 +166,7 @@ func (k *keeper) sync(ctx context.Context) error {
 		return errors.Join(readErr, markErr, err)
 	case k.link.Seeding && k.hasSeeded(ctx, progress, mark):
 		k.Log.Info("an account's other site has been seeded", "account", k.name)
-		return k.change(ctx, func(l *account.Link) { l.Seeding = false })
+		return k.change(ctx, func(l *replication.Link) { l.Seeding = false })
 	case k.link.Seeding:
 		err = errors.Join(err, k.seed(ctx, &progress))
 	case err == nil && proposed != 0 && k.synced.hasEvents == k.hasEvents() && progress.yieldsTo(proposed, present):
@@ -179,13 +180,13 @@ func (k *keeper) sendAccount(ctx context.Context) error {
 	keysErr := account.NoteConfiguredKeys(ctx, k.Executor, func() []rpc.Caller { return k.Frontends(ctx) }, k.known, k.name)
 	if err := k.reload(ctx); err != nil {
 		return err
-	} else if k.link.Standing != k.inForce {
+	} else if k.link.Site != k.inForce {
 		return errLinkChanged
 	} else if err := k.known.CheckOpen(k.name); err != nil { // The other site's keys and grants may be later than these.
 		return err
 	}
 	update := accountUpdate{Account: k.known.Shared(k.name), Version: k.known.Version, Seeding: k.link.Seeding, LastSync: k.synced.proposed}
-	update.Renewed = k.known.IsRenewedIn(k.name, k.link.Standing.Term)
+	update.Renewed = k.known.IsRenewedIn(k.name, k.link.Site.Term)
 	return errors.Join(k.post(ctx, append(k.Courier.newDataMessage(accountMessage, k.link), wire.Marshal(update)...)), keysErr)
 }
 
@@ -200,7 +201,7 @@ func (k *keeper) post(ctx context.Context, message []byte) error {
 
 func (k *keeper) registry() account.Registry { return k.known.RegistryFor(k.name, k.Executor) }
 
-func (k *keeper) change(ctx context.Context, edit func(*account.Link)) error {
+func (k *keeper) change(ctx context.Context, edit func(*replication.Link)) error {
 	_, err := Site{Accounts: k.registry()}.change(ctx, k.name, k.link, edit)
 	return err
 }

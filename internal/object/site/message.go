@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/base"
 	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/wire"
 )
@@ -16,7 +17,7 @@ const (
 	accountMessage = 2
 	formatMessage  = 3  // The sender's format, and the kind and the content of a message that the other site will store. A site with a lower format refuses it.
 	partingMessage = 4  // Whether the link has ended with the sender's promotion.
-	removalMessage = 5  // An account.Removal.
+	removalMessage = 5  // An replication.Removal.
 	clockMessage   = 9  // The account's run time at the primary.
 	datedMessage   = 10 // A recent reading of the primary's calendar, and the content of an itemsMessage.
 )
@@ -59,11 +60,11 @@ type accountUpdate struct {
 	Renewed  bool       `cbor:"Renewed,omitempty"`  // The primary has renewed the access in this term. It needs format 9.
 }
 
-func newMessage(kind byte, link account.Link) []byte {
-	return wire.AppendUint([]byte{kind}, uint64(link.Standing.Term))
+func newMessage(kind byte, link replication.Link) []byte {
+	return wire.AppendUint([]byte{kind}, uint64(link.Site.Term))
 }
 
 // newDataMessage is newMessage for what the other site will store. One that would misread it, or drop part of it, refuses it.
-func (c *Courier) newDataMessage(kind byte, link account.Link) []byte {
+func (c *Courier) newDataMessage(kind byte, link replication.Link) []byte {
 	return append(newMessage(formatMessage, link), byte(c.format.Version()), kind)
 }

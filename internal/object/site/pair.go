@@ -11,6 +11,7 @@ import (
 	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/events"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -38,7 +39,7 @@ type Site struct {
 }
 
 // Pair is an account's two sites. Each of its methods, and of a Site's, can be run again after an interruption at any point.
-// Each leads the sites from one account.State to the next, by changeLink.
+// Each leads the sites from one replication.State to the next, by changeLink.
 type Pair struct {
 	Account  string
 	From, To Site // The primary, and the secondary.
@@ -47,9 +48,9 @@ type Pair struct {
 	DiscardPrimary bool
 }
 
-func (s Site) link(ctx context.Context, name string) (account.Link, error) {
+func (s Site) link(ctx context.Context, name string) (replication.Link, error) {
 	if err := s.Accounts.Settle(ctx); err != nil {
-		return account.Link{}, err
+		return replication.Link{}, err
 	}
 	accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
 	if err == nil && accounts.Format() < format.V8 {
@@ -58,7 +59,7 @@ func (s Site) link(ctx context.Context, name string) (account.Link, error) {
 	return accounts.LinkOf(name), err
 }
 
-func (p Pair) links(ctx context.Context) (from, to account.Link, err error) {
+func (p Pair) links(ctx context.Context) (from, to replication.Link, err error) {
 	from, fromErr := p.From.link(ctx, p.Account)
 	to, toErr := p.To.link(ctx, p.Account)
 	return from, to, cmp.Or(fromErr, toErr)
@@ -67,8 +68,8 @@ func (p Pair) links(ctx context.Context) (from, to account.Link, err error) {
 var errLinkChanged = errors.New("the link has changed meanwhile; try again")
 
 // changeLink is the only way in which this package changes a link.
-func changeLink(ctx context.Context, accounts account.Registry, name string, edit func(*account.Link) error) (account.Link, error) {
-	return accounts.ChangeLink(ctx, name, func(l *account.Link) error {
+func changeLink(ctx context.Context, accounts account.Registry, name string, edit func(*replication.Link) error) (replication.Link, error) {
+	return accounts.ChangeLink(ctx, name, func(l *replication.Link) error {
 		before := l.State()
 		err := edit(l)
 		if err == nil && !before.MayBecome(l.State()) {
@@ -78,10 +79,10 @@ func changeLink(ctx context.Context, accounts account.Registry, name string, edi
 	})
 }
 
-// change edits a link unless somebody else has changed its standing or its secrets.
-func (s Site) change(ctx context.Context, name string, from account.Link, edit func(*account.Link)) (account.Link, error) {
-	return changeLink(ctx, s.Accounts, name, func(l *account.Link) error {
-		if l.Standing != from.Standing || !bytes.Equal(l.Secret, from.Secret) || !bytes.Equal(l.SpareSecret, from.SpareSecret) {
+// change edits a link unless somebody else has changed its role or its secrets.
+func (s Site) change(ctx context.Context, name string, from replication.Link, edit func(*replication.Link)) (replication.Link, error) {
+	return changeLink(ctx, s.Accounts, name, func(l *replication.Link) error {
+		if l.Site != from.Site || !bytes.Equal(l.Secret, from.Secret) || !bytes.Equal(l.SpareSecret, from.SpareSecret) {
 			return errLinkChanged
 		}
 		edit(l)
@@ -89,13 +90,13 @@ func (s Site) change(ctx context.Context, name string, from account.Link, edit f
 	})
 }
 
-func (s Site) move(ctx context.Context, name string, from account.Link, to partition.Standing) (account.Link, error) {
-	return s.change(ctx, name, from, func(l *account.Link) { l.Standing = to })
+func (s Site) move(ctx context.Context, name string, from replication.Link, to partition.SiteRole) (replication.Link, error) {
+	return s.change(ctx, name, from, func(l *replication.Link) { l.Site = to })
 }
 
 // enforce is for a link that an interrupted command may have stored, and not put in force.
-func (s Site) enforce(ctx context.Context, name string, link account.Link) error {
-	_, err := s.move(ctx, name, link, link.Standing)
+func (s Site) enforce(ctx context.Context, name string, link replication.Link) error {
+	_, err := s.move(ctx, name, link, link.Site)
 	return err
 }
 
@@ -114,7 +115,7 @@ func checkFormats(primary, secondary format.Version) error {
 }
 
 // copyAccount also takes the configured keys that the primary's front-ends have yet to note.
-func (p Pair) copyAccount(ctx context.Context, to account.Link) error {
+func (p Pair) copyAccount(ctx context.Context, to replication.Link) error {
 	accounts, err := account.Load(ctx, p.From.Accounts.Executor, account.Snapshot{})
 	if err := cmp.Or(err, accounts.CheckOpen(p.Account)); err != nil {
 		return err
@@ -127,7 +128,7 @@ func (p Pair) copyAccount(ctx context.Context, to account.Link) error {
 		}
 	}
 	from := accounts.LinkOf(p.Account)
-	return p.To.Accounts.Follow(ctx, shared, to.Standing.Term, accounts.Version, from.Seeding || from.Standing.Term < to.Standing.Term)
+	return p.To.Accounts.Follow(ctx, shared, to.Site.Term, accounts.Version, from.Seeding || from.Site.Term < to.Site.Term)
 }
 
 func allChannels() []partition.Channel { return append(events.Channels(), partition.ReplicaChannel) }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"strake/internal/base"
-	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/wire"
@@ -38,7 +38,7 @@ func runReadProgress(tx partition.Tx, request partition.Request) ([]byte, error)
 // runWriteProgress ignores what an earlier leader has worked out, if that is of another term or would take the Last Sync Time back.
 func runWriteProgress(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Lock(keys.Boundary(request.Key))
-	term := tx.Standing(string(keys.Tenant(request.Key))).Term
+	term := tx.SiteRole(string(keys.Tenant(request.Key))).Term
 	row, _, err := tx.Get(request.Key)
 	if err != nil {
 		return nil, err
@@ -86,8 +86,8 @@ func (p Progress) write(ctx context.Context, executor partition.Executor, accoun
 
 // LastSync returns the Last Sync Time. It is zero at a secondary that may have forgotten writes, since the row need not have gone back with those.
 // It is also zero while it lies in the future. It is true then too, but would mislead whoever compares it with a clock.
-func LastSync(ctx context.Context, executor partition.Executor, name string, link account.Link) (base.Ticks, error) {
-	progress, err := ReadProgress(ctx, executor, name, link.Standing.Term)
+func LastSync(ctx context.Context, executor partition.Executor, name string, link replication.Link) (base.Ticks, error) {
+	progress, err := ReadProgress(ctx, executor, name, link.Site.Term)
 	if err != nil {
 		return 0, err
 	}
@@ -99,6 +99,6 @@ func LastSync(ctx context.Context, executor partition.Executor, name string, lin
 }
 
 // hasDiverged reports whether a site with that least version is a secondary that has had a rebuild, a forced recovery or a forced seal since the link was made.
-func hasDiverged(link account.Link, leastVersion uint64) bool {
-	return link.Standing.Role == partition.Secondary && leastVersion > link.LeastVersion
+func hasDiverged(link replication.Link, leastVersion uint64) bool {
+	return link.Site.Role == partition.Secondary && leastVersion > link.LeastVersion
 }

@@ -8,10 +8,10 @@ import (
 
 	"strake/internal/base"
 	"strake/internal/object/access"
-	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/test/must"
@@ -20,7 +20,7 @@ import (
 // ship has a server of the first site, which has just started, send the rows that have a prefix.
 func (w *twoSites) ship(prefix string) {
 	var entries []partition.Entry
-	term := w.link(0).Standing.Term
+	term := w.link(0).Site.Term
 	list := &partition.Command{Effect: partition.Reads, Run: func(tx partition.Tx, request partition.Request) ([]byte, error) {
 		for rows := tx.Scan(keys.Prefixed(request.Key)); rows.Next(); {
 			boundary, row := keys.Split(rows.Key())
@@ -109,7 +109,7 @@ func TestNoFailoverBeginsWhileARangeIsAheadOfItsCluster(t *testing.T) {
 		for _, rows := range w.rows {
 			rows.Lead.Store(int64(10 * time.Second))
 			w.expectRefusal(w.pair(0).FailOver(ctx), "try again in 21s")
-			if rows.Lead.Store(0); w.state(0) != account.Primary {
+			if rows.Lead.Store(0); w.state(0) != replication.Primary {
 				w.Errorf("the refusal has left the primary %s", w.state(0))
 			}
 		}

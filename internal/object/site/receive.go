@@ -12,6 +12,7 @@ import (
 	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
+	"strake/internal/object/replication"
 	"strake/internal/object/settings"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -25,14 +26,14 @@ type Receiver struct {
 	Format   *format.Gate
 
 	// Reload returns the link as it is now.
-	Reload func() (*account.Link, error)
+	Reload func() (*replication.Link, error)
 
 	// Settled has the accounts that this process has seen with no range ahead. Only an outage puts one ahead again.
 	Settled *sync.Map
 }
 
 // Receive takes a message whose sender has shown a secret of the link, which may be an old copy. It is safe to repeat.
-func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, secret, message []byte) (err error) {
+func (v Receiver) Receive(ctx context.Context, name string, link *replication.Link, secret, message []byte) (err error) {
 	r := wire.NewReader(message)
 	kind, term, needs := r.Byte(), uint32(r.Uint()), format.Version(0)
 	if kind == formatMessage {
@@ -53,7 +54,7 @@ func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, 
 			return ErrNoSuchLink
 		case kind == removalMessage:
 			return v.dropRemoved(ctx, name, *link, content)
-		case link.Standing.Term > term && link.Standing.Role != partition.Secondary:
+		case link.Site.Term > term && link.Site.Role != partition.Secondary:
 			return ErrSuperseded
 		case kind == itemsMessage && len(content) == 0:
 			return nil
@@ -81,7 +82,7 @@ func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, 
 	return take()
 }
 
-func (v Receiver) takeItems(ctx context.Context, name string, link account.Link, term uint32, date, content []byte) error {
+func (v Receiver) takeItems(ctx context.Context, name string, link replication.Link, term uint32, date, content []byte) error {
 	items, err := parseItems(content, name)
 	if err != nil {
 		return err
@@ -90,7 +91,7 @@ func (v Receiver) takeItems(ctx context.Context, name string, link account.Link,
 		return err
 	}
 	args := wire.AppendUint(wire.AppendUint(nil, uint64(term)), link.LeastVersion)
-	return v.apply(ctx, name, append(wire.AppendUint(args, link.Standing.Guard(name).Version), date...), items)
+	return v.apply(ctx, name, append(wire.AppendUint(args, link.Site.Version()), date...), items)
 }
 
 func (v Receiver) follow(ctx context.Context, name string, term uint32, content []byte) error {
@@ -114,17 +115,17 @@ func (v Receiver) follow(ctx context.Context, name string, term uint32, content 
 }
 
 // part hears that the other site has ended the link. If both have been promoted, the one with the later term prevails.
-func (v Receiver) part(ctx context.Context, name string, link account.Link, term uint32, promoted bool) (err error) {
+func (v Receiver) part(ctx context.Context, name string, link replication.Link, term uint32, promoted bool) (err error) {
 	here := Site{Accounts: v.Accounts}
 	switch state := link.State(); {
-	case state.Is(account.Seizing, account.Promoted) && (!promoted || term < link.Standing.Term):
+	case state.Is(replication.Seizing, replication.Promoted) && (!promoted || term < link.Site.Term):
 		return ErrSuperseded
-	case state == account.Seizing:
+	case state == replication.Seizing:
 		return errNotYet
-	case promoted && (state.Sends() || state.Is(account.TakingOver, account.Promoted)):
+	case promoted && (state.Sends() || state.Is(replication.TakingOver, replication.Promoted)):
 		_, err = here.change(ctx, name, link, depose)
-	case state.Is(account.Filling, account.Secondary):
-		_, err = here.change(ctx, name, link, func(l *account.Link) { l.Standing, l.Ended = l.Standing.Then(partition.Secondary), true })
+	case state.Is(replication.Filling, replication.Secondary):
+		_, err = here.change(ctx, name, link, func(l *replication.Link) { l.Site, l.Ended = l.Site.Then(partition.Secondary), true })
 	default:
 		return here.enforce(ctx, name, link)
 	}
@@ -132,12 +133,12 @@ func (v Receiver) part(ctx context.Context, name string, link account.Link, term
 }
 
 // dropRemoved hears of the other site's removed nodes. It only ever takes addresses away, so nobody who has the secret can draw the account to one of theirs.
-func (v Receiver) dropRemoved(ctx context.Context, name string, link account.Link, content []byte) error {
-	var removal account.Removal
+func (v Receiver) dropRemoved(ctx context.Context, name string, link replication.Link, content []byte) error {
+	var removal replication.Removal
 	if err := wire.Unmarshal(content, &removal); err != nil {
 		return err
 	}
-	_, err := Site{Accounts: v.Accounts}.change(ctx, name, link, func(l *account.Link) {
+	_, err := Site{Accounts: v.Accounts}.change(ctx, name, link, func(l *replication.Link) {
 		l.Peers = slices.DeleteFunc(slices.Clone(l.Peers), func(peer string) bool { return slices.Contains(removal.Endpoints, peer) })
 		l.RevokedKeys = union(l.RevokedKeys, removal.Keys)
 	})

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"strake/internal/object/account"
 	"strake/internal/object/blob"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 )
 
@@ -36,7 +36,7 @@ func renamesOf(ctx context.Context, executor partition.Executor, name string) ([
 }
 
 // handOver makes a frozen primary the secondary, and leaves its unfinished renames to the other site.
-func (p Pair) handOver(ctx context.Context, from account.Link) (account.Link, error) {
+func (p Pair) handOver(ctx context.Context, from replication.Link) (replication.Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxDrain) // A command that has stalled must not drop what a later failover has brought back.
 	defer cancel()
 	renames, err := renamesOf(ctx, p.From.Accounts.Executor, p.Account)
@@ -44,7 +44,7 @@ func (p Pair) handOver(ctx context.Context, from account.Link) (account.Link, er
 		err = blob.RenameLog{Executor: p.To.Accounts.Executor}.Restore(ctx, renames[i], 0)
 	}
 	if err == nil {
-		from, err = p.From.move(ctx, p.Account, from, partition.Standing{Term: from.Standing.Term + 1, Role: partition.Secondary})
+		from, err = p.From.move(ctx, p.Account, from, partition.SiteRole{Term: from.Site.Term + 1, Role: partition.Secondary})
 	}
 	for i := 0; i < len(renames) && err == nil; i++ {
 		_ = blob.RenameLog{Executor: p.From.Accounts.Executor}.Drop(ctx, renames[i].ID) // One that stays moves nothing at a secondary.

@@ -18,7 +18,7 @@ func TestASeedEndsOnlyAfterTheAccountsRenames(t *testing.T) {
 		log := blob.RenameLog{Executor: w.rows[0]}
 		must.Succeed(t, errors.Join(
 			log.Put(ctx, &blob.Rename{ID: "own", Account: acme}), log.Put(ctx, &blob.Rename{ID: "other", Account: "other"}), w.pair(0).Link(ctx, false)))
-		progress := Progress{Term: w.link(0).Standing.Term}
+		progress := Progress{Term: w.link(0).Site.Term}
 		if err := w.keeper(0).seed(ctx, &progress); err == nil || progress.SeededAt != 0 {
 			t.Errorf("the seed ends at %d, with %v", progress.SeededAt, err)
 		}

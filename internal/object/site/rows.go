@@ -112,11 +112,11 @@ func distrustIndex(tx partition.Tx, key []byte, row partition.Row) (err error) {
 	return err
 }
 
-// runWipe runs only in the standing that it names, so one that was delayed deletes nothing that has been seeded.
+// runWipe runs only in the role that it names, so one that was delayed deletes nothing that has been seeded.
 func runWipe(tx partition.Tx, request partition.Request) ([]byte, error) {
 	r := wire.NewReader(request.Args)
 	switch {
-	case tx.Standing(r.Text()) != partition.StandingOf(r.Uint()):
+	case tx.SiteRole(r.Text()) != partition.SiteRoleOf(r.Uint()):
 		return nil, errOtherTerm
 	case !tx.ForgetDiscards(): // The primary may still have rows that this site has discarded.
 		return nil, errNotYet

@@ -2,7 +2,6 @@ package site
 
 import (
 	"context"
-	"fmt"
 	"math"
 
 	"strake/internal/partition"
@@ -11,8 +10,11 @@ import (
 )
 
 // A seed may leave out a row whose bytes are lost, once a later entry replaces that row. It must not end before that entry has
-// arrived. So a shipper counts each omission first, in a minimum version of the progress's range. The leader reads the
+// arrived. So a shipper counts each omission first, in a register of the progress's range. The leader reads the
 // count, waits for all the entries so far, and closes the count if that is still the same.
+
+// omissions has that count for each linkName.
+var omissions = partition.NewNumberRegister[uint64]("$omitted/")
 
 const omissionsClosed = math.MaxUint64
 
@@ -23,7 +25,7 @@ func runOmissions(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Lock(keys.Boundary(request.Key))
 	r := wire.NewReader(request.Args)
 	scope, expected, next := r.Text(), r.Uint(), r.Uint()
-	count := tx.MinVersion(scope)
+	count := tx.MinVersions().Of(scope)
 	if count != expected {
 		next = count
 	}
@@ -32,7 +34,7 @@ func runOmissions(tx partition.Tx, request partition.Request) ([]byte, error) {
 }
 
 func swapOmissions(ctx context.Context, executor partition.Executor, account string, term uint32, expected, next uint64) (was uint64, err error) {
-	args := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, fmt.Sprint("$omitted/", account, "/", term)), expected), next)
+	args := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, omissions.Scope(linkName(account, term))), expected), next)
 	reply, err := executor.Execute(ctx, omissionsCommand, partition.Request{Key: progressKey(account), Args: args})
 	r := wire.NewReader(reply)
 	return r.Uint(), err

@@ -15,6 +15,7 @@ import (
 
 	"strake/internal/base"
 	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/stream"
@@ -82,11 +83,11 @@ func (s *Shipper) deliver(ctx context.Context, entries []partition.Entry) (deliv
 		if err != nil {
 			return 0, err
 		}
-		if replica.Term > link.Standing.Term {
+		if replica.Term > link.Site.Term {
 			return 0, s.reload(ctx, name, replica.Term)
 		}
 		// Nothing waits for the entries of an earlier term: an operator has ended their link, or made this site a secondary.
-		done[n] = replica.Term < link.Standing.Term
+		done[n] = replica.Term < link.Site.Term
 		if !done[n] && replica.LeastVersion > link.LeastVersion {
 			return 0, errors.Join(partition.ErrDiverged, s.reload(ctx, name, 0))
 		}
@@ -131,7 +132,7 @@ func (s *Shipper) reload(ctx context.Context, name string, leastTerm uint32) err
 		return err
 	}
 	s.accounts.Store(&fresh)
-	if fresh.LinkOf(name).Standing.Term < leastTerm {
+	if fresh.LinkOf(name).Site.Term < leastTerm {
 		return errOtherTerm
 	}
 	return nil
@@ -158,7 +159,7 @@ func (s shipment) blobBytes() (total int64) {
 }
 
 // send posts shipments in order. A secondary that is being seeded may lack a row that one borrows from, and then gets all their bytes.
-func (s *Shipper) send(ctx context.Context, link account.Link, shipments []shipment) error {
+func (s *Shipper) send(ctx context.Context, link replication.Link, shipments []shipment) error {
 	err := (&packer{Shipper: s, link: link}).sendAll(ctx, shipments)
 	shipments = slices.DeleteFunc(shipments, func(one shipment) bool { return *one.done })
 	if is(err, errEarly) && len(shipments) > 1 { // Every later batch would end with entries that are as new.
@@ -177,7 +178,7 @@ func (s *Shipper) send(ctx context.Context, link account.Link, shipments []shipm
 // packer fills one message after another.
 type packer struct {
 	*Shipper
-	link account.Link
+	link replication.Link
 
 	items     []item // Their chunks have no data yet.
 	completed []*bool

@@ -10,7 +10,7 @@
 //  3. The secondary has every write that is dated before the Last Sync Time, and all that the primary acknowledged before its calendar showed that time, changes to the account included. Their events have been delivered or copied.
 //  4. A site is promoted only after all its ranges have stopped applying replicas, and the time of each has passed every stamp that it applied.
 //  5. In a planned failover, the primary stops serving, with an empty outbox, before the secondary is promoted.
-//  6. A site changes only from one account.State to one that may follow it, and never serves part of an account.
+//  6. A site changes only from one replication.State to one that may follow it, and never serves part of an account.
 //  7. A site stores nothing from a primary with a later format than its own.
 package site
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/test/must"
 )
@@ -20,17 +20,17 @@ import (
 type order struct {
 	name        string
 	run         func(p Pair, ctx context.Context) error
-	here, there []account.State // What it may leave if it succeeds. Nil is for any.
+	here, there []replication.State // What it may leave if it succeeds. Nil is for any.
 }
 
 var orders = []order{
-	{"link", func(p Pair, ctx context.Context) error { return p.Link(ctx, false) }, []account.State{account.Seeding, account.Primary}, []account.State{account.Filling, account.Secondary}},
-	{"link --discard", func(p Pair, ctx context.Context) error { return p.Link(ctx, true) }, []account.State{account.Seeding, account.Primary}, []account.State{account.Filling, account.Secondary}},
-	{"failover", Pair.FailOver, []account.State{account.Secondary}, []account.State{account.Primary}},
-	{"promote", func(p Pair, ctx context.Context) error { return p.From.Seize(ctx, acme) }, []account.State{account.Promoted}, nil},
-	{"resume", func(p Pair, ctx context.Context) error { return p.From.Resume(ctx, acme) }, []account.State{account.Seeding, account.Primary}, nil},
-	{"unlink", func(p Pair, ctx context.Context) error { return p.From.Unlink(ctx, acme) }, []account.State{account.Unlinked}, nil},
-	{"unlink --discard", func(p Pair, ctx context.Context) error { return p.From.Discard(ctx, acme) }, []account.State{account.Unlinked}, nil},
+	{"link", func(p Pair, ctx context.Context) error { return p.Link(ctx, false) }, []replication.State{replication.Seeding, replication.Primary}, []replication.State{replication.Filling, replication.Secondary}},
+	{"link --discard", func(p Pair, ctx context.Context) error { return p.Link(ctx, true) }, []replication.State{replication.Seeding, replication.Primary}, []replication.State{replication.Filling, replication.Secondary}},
+	{"failover", Pair.FailOver, []replication.State{replication.Secondary}, []replication.State{replication.Primary}},
+	{"promote", func(p Pair, ctx context.Context) error { return p.From.Seize(ctx, acme) }, []replication.State{replication.Promoted}, nil},
+	{"resume", func(p Pair, ctx context.Context) error { return p.From.Resume(ctx, acme) }, []replication.State{replication.Seeding, replication.Primary}, nil},
+	{"unlink", func(p Pair, ctx context.Context) error { return p.From.Unlink(ctx, acme) }, []replication.State{replication.Unlinked}, nil},
+	{"unlink --discard", func(p Pair, ctx context.Context) error { return p.From.Discard(ctx, acme) }, []replication.State{replication.Unlinked}, nil},
 }
 
 // story is what has happened to two sites. It can be played again.
@@ -55,7 +55,7 @@ func (s story) play(t *testing.T) *twoSites {
 type explorer struct {
 	*testing.T
 	seen    map[string]bool
-	states  map[account.State]bool
+	states  map[replication.State]bool
 	waiting []story
 }
 
@@ -64,8 +64,8 @@ func (e *explorer) reach(s story, w *twoSites) {
 	if a.State() > b.State() {
 		a, b = b, a
 	}
-	key := fmt.Sprint(a.State(), " ", b.State(), a.Accepts(b.Secret), a.Standing.Term == b.Standing.Term)
-	if a.State() == account.Primary {
+	key := fmt.Sprint(a.State(), " ", b.State(), a.Accepts(b.Secret), a.Site.Term == b.Site.Term)
+	if a.State() == replication.Primary {
 		key += fmt.Sprint(len(a.SpareSecret), len(b.SpareSecret))
 	}
 	if !e.seen[key] {
@@ -73,17 +73,17 @@ func (e *explorer) reach(s story, w *twoSites) {
 	}
 }
 
-func bothTakeWrites(a, b *account.Link) bool {
-	return a.Standing.Role.TakesWrites() && b.Standing.Role.TakesWrites()
+func bothTakeWrites(a, b *replication.Link) bool {
+	return a.Site.Role.TakesWrites() && b.Site.Role.TakesWrites()
 }
 
 // give has an order given, which loses some of the sites after each of its changes in turn.
 func (e *explorer) give(before story, o order, at int, lost ...int) {
 	w := before.play(e.T)
-	links, held := [2]*account.Link{w.link(0), w.link(1)}, [2]bool{w.holdsData(0), w.holdsData(1)}
+	links, held := [2]*replication.Link{w.link(0), w.link(1)}, [2]bool{w.holdsData(0), w.holdsData(1)}
 	told := fmt.Sprint(o.name, " at ", at)
 	if err := o.run(w.pair(at), e.Context()); err != nil {
-		if !reflect.DeepEqual(links, [2]*account.Link{w.link(0), w.link(1)}) {
+		if !reflect.DeepEqual(links, [2]*replication.Link{w.link(0), w.link(1)}) {
 			e.Errorf("%s%s changed a link, and then failed: %v", before.told, told, err)
 		}
 		return
@@ -119,12 +119,12 @@ func (e *explorer) give(before story, o order, at int, lost ...int) {
 // giveWithSiteDown checks that an order which fails for want of a site changes nothing, and that one which needs no other site does what it says.
 func (e *explorer) giveWithSiteDown(before story, o order, at, down int) {
 	w, whole := before.play(e.T), before.play(e.T)
-	links, wholeErr := [2]*account.Link{w.link(0), w.link(1)}, o.run(whole.pair(at), e.Context())
+	links, wholeErr := [2]*replication.Link{w.link(0), w.link(1)}, o.run(whole.pair(at), e.Context())
 	w.rows[down].Intercept = func(*partition.Command, func() ([]byte, error)) ([]byte, error) { return nil, errInterrupted }
 	err := o.run(w.pair(at), e.Context())
 	w.rows[down].Intercept = nil
 	works := wholeErr == nil && down != at && o.there == nil
-	if (err == nil) != works || works && !w.state(at).Is(o.here...) || !works && !reflect.DeepEqual(links, [2]*account.Link{w.link(0), w.link(1)}) {
+	if (err == nil) != works || works && !w.state(at).Is(o.here...) || !works && !reflect.DeepEqual(links, [2]*replication.Link{w.link(0), w.link(1)}) {
 		e.Errorf("%s%s at %d, with %d down: this leaves %s and %s: %v", before.told, o.name, at, down, w.state(at), w.state(1-at), err)
 	}
 }
@@ -136,11 +136,11 @@ func (e *explorer) meet(before story, first int) {
 	e.reach(after, w)
 	for i := range w.sites {
 		here, other := w.link(i), w.link(1-i)
-		overtaken := other.Outranks(here.Secret) && other.State() != account.Seizing || other.Accepts(here.Secret) && other.ServesClients(false)
-		if here.ServesClients(false) && overtaken || here.State() == account.Secondary && other.State().IsAlone() && other.Lineage != "" {
+		overtaken := other.Outranks(here.Secret) && other.State() != replication.Seizing || other.Accepts(here.Secret) && other.ServesClients(false)
+		if here.ServesClients(false) && overtaken || here.State() == replication.Secondary && other.State().IsAlone() && other.Lineage != "" {
 			e.Errorf("%ssite %d is still %s, though the other is %s", after.told, i, here.State(), other.State())
 		}
-		if here.State() == account.Deposed && other.State() == account.Deposed && here.Accepts(other.Secret) {
+		if here.State() == replication.Deposed && other.State() == replication.Deposed && here.Accepts(other.Secret) {
 			e.Errorf("%seach has given way to the other", after.told)
 		}
 	}
@@ -148,7 +148,7 @@ func (e *explorer) meet(before story, first int) {
 
 func TestEveryCommandInEveryPairOfStates(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := &explorer{T: t, seen: map[string]bool{}, states: map[account.State]bool{}}
+		e := &explorer{T: t, seen: map[string]bool{}, states: map[replication.State]bool{}}
 		for e.reach(story{}, newTwoSites(t)); len(e.waiting) > 0 && !t.Failed(); e.waiting = e.waiting[1:] {
 			for at := range 2 {
 				for _, o := range orders {
@@ -166,7 +166,7 @@ func TestEveryCommandInEveryPairOfStates(t *testing.T) {
 			}
 		}
 		documented := regexp.MustCompile("(?m)^\\| `([a-z-]+)` \\| (?:yes|no|reads) ").FindAllSubmatch(must.Get(os.ReadFile("../../../docs/reference/sites.md")), -1)
-		if len(documented) != len(e.states) || slices.ContainsFunc(documented, func(row [][]byte) bool { return !e.states[account.State(row[1])] }) {
+		if len(documented) != len(e.states) || slices.ContainsFunc(documented, func(row [][]byte) bool { return !e.states[replication.State(row[1])] }) {
 			t.Errorf("the reference has %d states, and these were reached: %v", len(documented), e.states)
 		}
 		t.Logf("%d pairs of states", len(e.seen))

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/wire"
 )
@@ -18,7 +18,7 @@ func (k *keeper) tell(ctx context.Context) (err error) {
 	if err := k.reload(ctx); err != nil {
 		return err
 	}
-	if state := k.link.State(); state.Sends() || state == account.TakingOver {
+	if state := k.link.State(); state.Sends() || state == replication.TakingOver {
 		err = k.post(ctx, newMessage(itemsMessage, k.link))
 	}
 	if k.link.Untold != nil && k.link.Replicates() {
@@ -31,20 +31,20 @@ func (k *keeper) tell(ctx context.Context) (err error) {
 	return errors.Join(err, parting.Wait())
 }
 
-func (k *keeper) tellOfRemoval(ctx context.Context, removal account.Removal) error {
+func (k *keeper) tellOfRemoval(ctx context.Context, removal replication.Removal) error {
 	content := wire.Marshal(removal)
 	if err := k.post(ctx, append(newMessage(removalMessage, k.link), content...)); err != nil {
 		return err
 	}
-	return k.change(ctx, func(l *account.Link) {
+	return k.change(ctx, func(l *replication.Link) {
 		if bytes.Equal(wire.Marshal(l.Untold), content) {
 			l.Untold = nil
 		}
 	})
 }
 
-func (k *keeper) tellOfParting(ctx context.Context, p account.Parting) error {
-	ended := account.Link{Standing: partition.Standing{Term: p.Term}, Secret: p.Secret, Peers: p.Peers, Authority: p.Authority}
+func (k *keeper) tellOfParting(ctx context.Context, p replication.Parting) error {
+	ended := replication.Link{Site: partition.SiteRole{Term: p.Term}, Secret: p.Secret, Peers: p.Peers, Authority: p.Authority}
 	ended.RevokedKeys = p.RevokedKeys
 	answer := k.Courier.post(ctx, ended, wire.AppendBool(newMessage(partingMessage, ended), p.Promoted))
 	if answer != nil && !is(answer, ErrSuperseded) && !is(answer, ErrNoSuchLink) {

@@ -19,6 +19,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/objecttest"
 	"strake/internal/object/queue"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/test/must"
 )
@@ -49,11 +50,11 @@ func (w *twoSites) pair(from int) Pair {
 	return Pair{Account: acme, From: w.sites[from], To: w.sites[1-from]}
 }
 
-func (w *twoSites) link(i int) *account.Link {
+func (w *twoSites) link(i int) *replication.Link {
 	return new(must.Get(account.Load(w.Context(), w.rows[i], account.Snapshot{})).LinkOf(acme))
 }
 
-func (w *twoSites) state(i int) account.State { return w.link(i).State() }
+func (w *twoSites) state(i int) replication.State { return w.link(i).State() }
 
 func (w *twoSites) fill(i int) {
 	_, _, err := queue.Client{Executor: w.rows[i]}.Create(w.Context(), jobs, nil)
@@ -67,7 +68,7 @@ func (w *twoSites) holdsData(i int) bool {
 // RoundTrip stands for a front-end.
 func (w *twoSites) RoundTrip(request *http.Request) (*http.Response, error) {
 	i := must.Get(strconv.Atoi(request.URL.Host))
-	receiver := Receiver{Accounts: w.sites[i].Accounts, Format: w.rows[i].Format, Settled: new(sync.Map), Reload: func() (*account.Link, error) { return w.link(i), nil }}
+	receiver := Receiver{Accounts: w.sites[i].Accounts, Format: w.rows[i].Format, Settled: new(sync.Map), Reload: func() (*replication.Link, error) { return w.link(i), nil }}
 	secret := must.Get(base64.StdEncoding.DecodeString(request.Header.Get(SecretHeader)))
 	err := receiver.Receive(request.Context(), acme, w.link(i), secret, must.Get(io.ReadAll(request.Body)))
 	response := &http.Response{StatusCode: http.StatusNoContent, Header: http.Header{}, Body: http.NoBody}
@@ -83,7 +84,7 @@ func (w *twoSites) RoundTrip(request *http.Request) (*http.Response, error) {
 func (w *twoSites) keeper(i int) *keeper {
 	courier := NewCourier(nil, w.rows[i].Format)
 	courier.clients[""] = &http.Client{Transport: w}
-	return &keeper{Linker: Linker{Executor: w.rows[i], Courier: courier, Log: slog.New(slog.DiscardHandler)}, name: acme, inForce: w.link(i).Standing, link: *w.link(i)}
+	return &keeper{Linker: Linker{Executor: w.rows[i], Courier: courier, Log: slog.New(slog.DiscardHandler)}, name: acme, inForce: w.link(i).Site, link: *w.link(i)}
 }
 
 // meet has each site's leader reach the other site, beginning with the given one.
@@ -95,13 +96,13 @@ func (w *twoSites) meet(first int) {
 
 // endSeed stands for the shippers.
 func (w *twoSites) endSeed(from int) error {
-	if w.state(from) != account.Seeding || w.state(1-from) != account.Filling || !w.link(1-from).Accepts(w.link(from).Secret) {
+	if w.state(from) != replication.Seeding || w.state(1-from) != replication.Filling || !w.link(1-from).Accepts(w.link(from).Secret) {
 		return errors.New("no seed is under way")
 	}
 	if w.holdsData(from) {
 		w.fill(1 - from)
 	}
-	must.Succeed(w, w.keeper(from).change(w.Context(), func(l *account.Link) { l.Seeding = false }))
+	must.Succeed(w, w.keeper(from).change(w.Context(), func(l *replication.Link) { l.Seeding = false }))
 	return w.keeper(from).sendAccount(w.Context())
 }
 

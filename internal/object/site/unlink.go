@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/object/account"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/wait"
 )
@@ -19,13 +20,13 @@ const tellingTime = 3 * syncInterval
 // A secondary stops serving once it has been told. If that has not happened by the return, the link has a Parting.
 func (s Site) Unlink(ctx context.Context, name string) error {
 	var wasSending bool
-	_, err := changeLink(ctx, s.Accounts, name, func(l *account.Link) error {
+	_, err := changeLink(ctx, s.Accounts, name, func(l *replication.Link) error {
 		switch l.State() {
-		case account.Secondary, account.Detached:
+		case replication.Secondary, replication.Detached:
 			return fmt.Errorf("this site is the secondary of %s: promote it first, or give --discard to delete its copy", name)
-		case account.Wiping, account.Filling:
+		case replication.Wiping, replication.Filling:
 			return fmt.Errorf("this site has only part of %s: link it again, or give --discard to delete that part", name)
-		case account.TakingOver, account.Seizing:
+		case replication.TakingOver, replication.Seizing:
 			return fmt.Errorf("this site is being promoted for %s: run the interrupted command again first", name)
 		}
 		wasSending = l.State().Sends()
@@ -47,14 +48,14 @@ func (s Site) Discard(ctx context.Context, name string) error {
 	switch {
 	case err != nil:
 		return err
-	case link.State() == account.Unlinked && s.Accounts.CheckAccountIsEmpty(ctx, name) == nil:
+	case link.State() == replication.Unlinked && s.Accounts.CheckAccountIsEmpty(ctx, name) == nil:
 		return s.enforce(ctx, name, link)
 	case !link.State().IsCopy():
 		return fmt.Errorf("--discard deletes only a secondary's copy, and this site is %s for %s", link.State(), name)
 	}
-	link, err = s.wipe(ctx, name, link, link.Standing.Term+1)
+	link, err = s.wipe(ctx, name, link, link.Site.Term+1)
 	if err == nil {
-		_, err = s.change(ctx, name, link, func(l *account.Link) {
+		_, err = s.change(ctx, name, link, func(l *replication.Link) {
 			end(l)
 			l.Lineage = "" // It is a copy of nothing now.
 		})
@@ -63,26 +64,26 @@ func (s Site) Discard(ctx context.Context, name string) error {
 }
 
 // end makes a site Unlinked.
-func end(l *account.Link) {
-	term := l.Standing.Term + 1
+func end(l *replication.Link) {
+	term := l.Site.Term + 1
 	if l.State().Sends() {
 		l.Part(term, false)
-	} else if l.State() == account.Deposed {
+	} else if l.State() == replication.Deposed {
 		l.EndedSecret = l.Secret
 	}
 	l.Past = pastOf(*l)
-	*l = l.Next(partition.Standing{Term: term})
+	*l = l.Next(partition.SiteRole{Term: term})
 }
 
 // pastOf returns the Past that a site has, or would have if its link ended now.
-func pastOf(l account.Link) account.Past {
+func pastOf(l replication.Link) replication.Past {
 	switch state := l.State(); {
 	case state.Sends():
-		return account.WasPrimary
-	case state == account.Deposed:
-		return account.WasDeposed
-	case state == account.Promoted && !l.Ended:
-		return account.WasPromoted
+		return replication.WasPrimary
+	case state == replication.Deposed:
+		return replication.WasDeposed
+	case state == replication.Promoted && !l.Ended:
+		return replication.WasPromoted
 	}
 	return l.Past
 }
@@ -100,16 +101,16 @@ func (s Site) awaitTold(ctx context.Context, told func(account.Snapshot) bool) (
 
 // TellOfRemoval has the other site of each account send nothing more to nodes that have been removed from this one.
 // It returns the accounts whose other site has not heard yet.
-func (s Site) TellOfRemoval(ctx context.Context, removal func(name string) account.Removal) (untold []string, err error) {
+func (s Site) TellOfRemoval(ctx context.Context, removal func(name string) replication.Removal) (untold []string, err error) {
 	accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
 	for name, link := range accounts.Links() {
 		if err != nil || !link.Replicates() {
 			continue
 		}
 		untold = append(untold, name)
-		_, err = changeLink(ctx, accounts.RegistryFor(name, s.Accounts.Executor), name, func(l *account.Link) error {
-			earlier, added := cmp.Or(l.Untold, new(account.Removal)), removal(name)
-			l.Untold = &account.Removal{Endpoints: union(earlier.Endpoints, added.Endpoints), Keys: union(earlier.Keys, added.Keys)}
+		_, err = changeLink(ctx, accounts.RegistryFor(name, s.Accounts.Executor), name, func(l *replication.Link) error {
+			earlier, added := cmp.Or(l.Untold, new(replication.Removal)), removal(name)
+			l.Untold = &replication.Removal{Endpoints: union(earlier.Endpoints, added.Endpoints), Keys: union(earlier.Keys, added.Keys)}
 			return nil
 		})
 	}

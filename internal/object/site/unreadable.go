@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"strake/internal/object/account"
 	"strake/internal/object/catalog"
+	"strake/internal/object/replication"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 )
@@ -26,7 +26,7 @@ func (u unreadable) Error() string {
 func (u unreadable) Unwrap() error { return u.error }
 
 // sendReadable is send, but a seed does not wait for the lost bytes of a blob that has been deleted or replaced since.
-func (s *Shipper) sendReadable(ctx context.Context, link account.Link, shipments []shipment) error {
+func (s *Shipper) sendReadable(ctx context.Context, link replication.Link, shipments []shipment) error {
 	for {
 		err := s.send(ctx, link, slices.Clone(shipments))
 		shipments = slices.DeleteFunc(shipments, func(one shipment) bool { return *one.done })

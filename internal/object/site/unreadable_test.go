@@ -33,7 +33,7 @@ func TestASeedPassesLostBytesOnceTheirRowHasGone(t *testing.T) {
 			}}
 			must.Get(w.rows[0].Execute(ctx, put, partition.Request{Key: keys.AppendRow([]byte(boundary), "r")}))
 		}
-		replica := partition.Replica{Term: w.link(0).Standing.Term, Writes: []partition.ReplicaWrite{
+		replica := partition.Replica{Term: w.link(0).Site.Term, Writes: []partition.ReplicaWrite{
 			{Kind: partition.PutRow, Row: []byte("r"), Value: []byte("old"), Spans: []partition.ReplicaSpan{{Length: 1}}},
 		}}
 		entry := partition.Entry{Key: partition.AppendEntryRow([]byte(boundary), partition.ReplicaChannel, 5), Value: replica.AppendTo(nil), Spans: []stream.Span{{Length: 1}}}

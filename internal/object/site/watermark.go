@@ -25,7 +25,7 @@ func runWatermark(tx partition.Tx, request partition.Request) ([]byte, error) {
 		channels = append(channels, partition.Channel(r.Byte()))
 	}
 	tx.Lock()
-	tx.RaiseMinVersion(partition.Standing{}.Guard(account))
+	partition.SiteRoles.Raise(tx, account, partition.SiteRole{})
 	if len(request.Body) > 0 {
 		tx.CloseTimestamp()
 	}

@@ -165,6 +165,7 @@ func (s *scan) add(tx partition.Tx, position, value []byte, e *entity.Entity) er
 	if err := tx.Reserve(2 * (len(position) + len(value))); err != nil { // In rows, and in the reply.
 		return err
 	}
+	s.rows = buffer.Grow(s.rows, len(position)+len(value)+2*binary.MaxVarintLen32)
 	s.rows = wire.AppendBytes(wire.AppendBytes(s.rows, position), value)
 	s.count++
 	return nil
@@ -181,5 +182,7 @@ func (s *scan) release() {
 	if cap(s.rows)+cap(s.value) <= maxKeptBytes {
 		*s = scan{rows: s.rows[:0], value: s.value}
 		scans.Put(s)
+	} else {
+		buffer.Put(s.rows)
 	}
 }

@@ -49,6 +49,8 @@ type Server struct {
 	Expecting    bool    // A change that is under way will give it a range.
 	LoadHasRisen bool    // It is asked for clearly more than it was before requests began to queue.
 
+	Incoming Demand // Of the ranges that changes under way will bring it.
+
 	ServesClients bool  // Its node is a front-end too.
 	Replicas      []int // The other servers whose nodes hold its logs.
 }
@@ -62,6 +64,7 @@ type Range struct {
 
 	Demand    Demand          // From a Meter.
 	Surging   bool            // From the same.
+	MayPass   bool            // Likewise.
 	Latest    float64         // Requests a second, as last reported.
 	Peak      float64         // The most requests a second over the last few minutes.
 	Samples   [][]byte        // Boundaries of recent requests, oldest first; nil if not fresh.
@@ -224,9 +227,19 @@ type decision struct {
 
 // isWorthRelieving is false for most servers of a full cluster. Each change there takes processor time from
 // requests, and more ranges make smaller batches, while no other server could serve what has been moved.
+//
+// While servers can be spared, a share is a small part of what one can carry. Changes for a little more
+// would only follow their measured speeds. In a large cluster that can spare most,
+// they would also scatter the keys of clients that load one after another.
 func (d *decision) isWorthRelieving(server int) bool {
 	const grossLoad = 1.75
-	return !d.full || d.loads[server] > grossLoad
+	switch count := float64(len(d.servers)); {
+	case d.mayPass[server] && 2*d.needed < count && d.MinFraction*count > float64(d.MinServers):
+		return d.loads[server] > urgentLoad
+	case d.full:
+		return d.loads[server] > grossLoad
+	}
+	return !d.sparse || d.loads[server] > pressingLoad
 }
 
 func (d *decision) add(action Action) {

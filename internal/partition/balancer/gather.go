@@ -36,7 +36,7 @@ func (d *decision) gather() {
 		}
 		for _, i := range movable[servers[last]] {
 			to := slices.IndexFunc(servers[:last], func(s int) bool {
-				return d.loads[s]+d.loadOn(s, d.weights[i]) <= gatheredLoad && !d.servers[s].Barred && !d.servers[s].Overloaded
+				return d.loads[s]+d.loadOn(s, d.weights[i])+d.machineCost(s) <= gatheredLoad && !d.servers[s].Barred && !d.servers[s].Overloaded
 			})
 			if to < 0 || d.debt >= maxDebt/2 || d.slots <= 0 {
 				return

@@ -16,7 +16,8 @@ const (
 	quickSmoothing = time.Second
 
 	// surgeTime is how long load may go on rising after a step up.
-	surgeTime = time.Second
+	// It may well pass again within passingTime.
+	surgeTime, passingTime = time.Second, 5 * time.Second
 
 	// guessWorth is how much observation a Meter's first value counts for.
 	guessWorth = 250 * time.Millisecond
@@ -53,7 +54,7 @@ func (d Demand) over(unit Demand) float64 { return max(d.Requests/unit.Requests,
 type Meter struct {
 	average  Demand
 	observed time.Duration // How much the average rests on, up to smoothing.
-	surging  time.Duration // What is left of surgeTime.
+	passing  time.Duration // What is left of passingTime.
 
 	peak, recentPeak peak
 }
@@ -81,10 +82,10 @@ func NewMeter(guess Demand) Meter {
 
 // Observe takes a report that came elapsed after the one before.
 func (m *Meter) Observe(reported Demand, elapsed time.Duration) {
-	m.surging = max(0, m.surging-elapsed)
+	m.passing = max(0, m.passing-elapsed)
 	if factor := significantFactor(m.average.Requests, reported.Requests); factor > stepFactor {
 		if reported.Requests > m.average.Requests {
-			m.surging = surgeTime
+			m.passing = passingTime
 		}
 		m.average, m.observed = reported, 0
 	} else {
@@ -103,7 +104,10 @@ func (m *Meter) Observe(reported Demand, elapsed time.Duration) {
 func (m *Meter) Demand() Demand { return m.average }
 
 // Surging reports whether the load has just leapt, so that Demand may show only the start of it.
-func (m *Meter) Surging() bool { return m.surging > 0 }
+func (m *Meter) Surging() bool { return m.passing > passingTime-surgeTime }
+
+// MayPass reports whether the load has leapt so lately that it may be a brief one.
+func (m *Meter) MayPass() bool { return m.passing > 0 }
 
 // Peak returns the most requests a second that Demand has lately shown.
 func (m *Meter) Peak() float64 { return m.peak.value() }

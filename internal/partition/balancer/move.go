@@ -66,8 +66,7 @@ func (d *decision) mayMove(r Range) bool {
 // Calm is how long each server has gone without a new range.
 func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	to := d.bestFor(d.PartLoad, from)
-	// While servers can be spared, a share is a small part of what one can carry, and moves would only follow their measured speeds.
-	overloaded := d.loads[from] > d.Overloaded+d.slack(d.Overloaded, calm[from]) && (!d.sparse || d.loads[from] > pressingLoad)
+	overloaded := d.loads[from] > d.Overloaded+d.slack(d.Overloaded, calm[from])
 	underused := !d.sparse && d.loads[to] < d.Underused-d.slack(d.Underused, calm[to])
 	if !overloaded && !underused || d.servers[to].Overloaded && !d.servers[from].Overloaded {
 		return false

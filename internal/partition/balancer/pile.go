@@ -15,6 +15,10 @@ const (
 
 	// Where most servers are kept empty, every owner has a pile by that measure. So only this many ranges move at a time.
 	maxPileMoves = 8
+
+	// Each move off an overloaded owner takes a second, and its ranges that wait long for their logs count as changing too.
+	// So a pile may have this many more changes under way than maxRunning, which is few in a small cluster.
+	extraPileSlots = 48
 )
 
 // spreadPiles moves ranges from each server that has a pile, and a lasting queue.
@@ -33,7 +37,7 @@ func (d *decision) spreadPiles() {
 	}
 	takers := slices.DeleteFunc(upTo(len(d.servers)), func(s int) bool { return d.servers[s].Barred || d.servers[s].Overloaded })
 	for i, r := range d.ranges {
-		if d.slots <= 0 || len(d.actions) >= maxPileMoves || len(takers) == 0 {
+		if d.slots <= -extraPileSlots || len(d.actions) >= maxPileMoves || len(takers) == 0 {
 			return
 		}
 		if !isInUse(r) || d.taken[i] || r.NoMove || r.Age < restTime || !queues[r.Server] {
@@ -41,7 +45,8 @@ func (d *decision) spreadPiles() {
 		}
 		needsSplit := 2*busiest[r.Server] > work[r.Server] // The flushes for moves would hold that up.
 		if pile := counts[r.Server]; !needsSplit && pile >= minPile && float64(pile*len(counts)) > pileAbove*float64(total) {
-			to := slices.MinFunc(takers, func(a, b int) int { return cmp.Compare(counts[a], counts[b]) })
+			crowd := func(s int) float64 { return float64(counts[s]) + minPile*d.machineCost(s) }
+			to := slices.MinFunc(takers, func(a, b int) int { return cmp.Compare(crowd(a), crowd(b)) })
 			counts[r.Server]--
 			counts[to]++
 			d.move(i, to, Action{Relieves: true, Reason: fmt.Sprintf("its server cannot keep up with %d of the %d ranges that are in use", pile, total)})

@@ -63,7 +63,7 @@ func TestOnlyALastingQueueMakesAPileMove(t *testing.T) {
 	}{
 		"a hiccup among the few owners of a large cluster": {200, 10, 0, 0},
 		"lasting queues among them":                        {200, 10, lastingQueue, maxPileMoves},
-		"two piles among five servers":                     {5, 2, lastingQueue, maxRunning(5)},
+		"two piles among five servers":                     {5, 2, lastingQueue, maxPileMoves},
 	} {
 		snapshot := Snapshot{Servers: slices.Repeat([]Server{{Capacity: 1}}, tc.servers)}
 		for i := range 20 * tc.owners {
@@ -72,6 +72,20 @@ func TestOnlyALastingQueueMakesAPileMove(t *testing.T) {
 		}
 		if actions := DefaultPolicy().Decide(snapshot).Actions; len(actions) != tc.moves {
 			t.Errorf("%s: %d moves, want %d", name, len(actions), tc.moves)
+		}
+	}
+}
+
+func TestAPileGoesOnMovingWhileManyOfItsRangesAreChanging(t *testing.T) {
+	most := maxRunning(10) + extraPileSlots
+	for changing, want := range map[int]int{20: maxPileMoves, most - 1: 1, most: 0} {
+		snapshot := Snapshot{Servers: slices.Repeat([]Server{{Capacity: 1}}, 10)}
+		snapshot.Servers[0].Overloaded = true
+		for i := range 100 {
+			snapshot.Ranges = append(snapshot.Ranges, Range{Busy: i < changing, Age: time.Minute, RecentPeak: 20, Latest: 3, NoMerge: true, Queue: Queue{Standing: lastingQueue}})
+		}
+		if actions := DefaultPolicy().Decide(snapshot).Actions; len(actions) != want {
+			t.Errorf("with %d changing, there are %d moves, want %d", changing, len(actions), want)
 		}
 	}
 }

@@ -22,8 +22,15 @@ const (
 	firstParts = 10
 	headroom   = 7
 
+	// A saturated owner's large batches may serve several times what a part could with no queue. So a part also has at most so many shares.
+	sharesPerPart = 0.7
+
 	// Beyond those, parts go to servers that do other work only up to one in so many.
 	disturbedOneIn = 16
+
+	// Clients that load data saturate one range after another, and soon leave each. So the recent parts of all
+	// such splits are at most so many, or one for so many servers. Then a range gets one for each share that it is offered.
+	maxSpreading, spreadingOneIn = 96, 5
 
 	// The parts of a split inherit its backlog. They get drainTime to show how they cope, and
 	// until spreadTime they are split again only if they are offered more than they serve.
@@ -65,6 +72,12 @@ type Queue struct {
 // excess is how many times more is offered than is served.
 func (q Queue) excess() float64 { return q.Offered / max(q.Served, 1) }
 
+// hardlyDrains reports whether the queue is long, and will outlast another drainTime.
+func (q Queue) hardlyDrains() bool {
+	const longDelay = 500 * time.Millisecond
+	return q.Delay >= longDelay && q.Delay.Seconds() > (1-q.excess())*drainTime.Seconds()
+}
+
 // work is what a range takes of its owner's credit each second.
 func (r Range) work() float64 { return r.BytesPerSecond + requestBytes*r.Latest }
 
@@ -83,7 +96,7 @@ func (r Range) callsForRelief(loadHasRisen bool, all []Range) bool {
 	case r.isStuck():
 		return true
 	case r.isSpreading():
-		needsMore := r.Queue.excess() > growingAbove || r.Queue.Offered > lopsidedAbove*meanWorkOfParts(all, r)
+		needsMore := r.Queue.excess() > growingAbove || r.Queue.hardlyDrains() || r.Queue.Offered > lopsidedAbove*meanWorkOfParts(all, r)
 		return r.Age >= drainTime && r.Queue.Standing >= lastingQueue && needsMore && r.Latest >= minServedByPart*r.Saturates
 	case r.Age < drainTime: // Its requests waited for the handover.
 		return r.Age >= settleTime && r.Queue.excess() > growingAbove
@@ -180,9 +193,12 @@ func (d *decision) spread(i int, v *vacancies) bool {
 	if len(profile) < 2 || profile.hottest().Fraction >= dominantFraction {
 		return false
 	}
+	served := r.Latest * max(1, r.Queue.Served/r.work()) // The last second may have begun before the queue did.
+	shares := served * max(1, r.Queue.excess()) / d.demandOf(1).Requests
 	// The range has only a part of its server's work, if others surge too.
-	needed := math.Ceil(headroom * r.Queue.excess() * min(1, 2*r.work()/v.work[r.Server]))
+	needed := math.Ceil(max(shares/sharesPerPart, headroom*r.Queue.excess()*min(1, 2*r.work()/v.work[r.Server])))
 	allowed := max(firstParts, v.countUnused(r.Server), len(d.servers)/disturbedOneIn)
+	allowed = min(allowed, max(2, int(math.Ceil(shares)), d.spreadingLeft()))
 	wanted := min(max(least, int(needed)), allowed, d.MaxParts, len(v.beyond(r.Server))+1)
 	at, fractions := profile.cut(r.Bounds, wanted, math.Inf(1))
 	if len(at) == 0 {
@@ -190,7 +206,6 @@ func (d *decision) spread(i int, v *vacancies) bool {
 	}
 	// The owner comes last. It has other ranges' backlog to serve, and may be at fault.
 	parts := d.assignParts(i, fractions, append(v.take(r.Server, len(fractions)), r.Server))
-	served := r.Latest * max(1, r.Queue.Served/r.work()) // The last second may have begun before the queue did.
 	d.add(Action{
 		Kind: Split, Range: i, At: at, Parts: parts, Relieves: true, Saturates: served,
 		Reason: fmt.Sprintf("requests queue at its server: it serves %.0f a second, and is offered %.1f times as many", served, max(1, r.Queue.excess())),
@@ -198,10 +213,24 @@ func (d *decision) spread(i int, v *vacancies) bool {
 	return true
 }
 
+// spreadingLeft is how many more parts the splits for queues may make before some of the earlier ones have settled.
+func (d *decision) spreadingLeft() int {
+	left := max(maxSpreading, len(d.servers)/spreadingOneIn)
+	for _, r := range d.ranges {
+		if r.isSpreading() {
+			left--
+		}
+	}
+	for _, a := range d.actions {
+		left -= len(a.At)
+	}
+	return left
+}
+
 // evenOutParts splits the lopsided parts that have worked off their backlog. They keep up, but their requests are slow.
 // That is not worth the last servers with room.
 func (d *decision) evenOutParts() {
-	const worthSplitting = 2 // Times the mean part. The halves of a lighter one would each be below the mean.
+	const worthSplitting = 1.5 // Times the mean part.
 	vacancies := sync.OnceValue(func() *vacancies { return newVacancies(Snapshot{Servers: d.servers, Ranges: d.ranges}) })
 	isRelieving := len(d.actions) > 0
 	for i, r := range d.ranges {
@@ -213,7 +242,7 @@ func (d *decision) evenOutParts() {
 			continue
 		}
 		v := vacancies()
-		if !v.arePlentiful() {
+		if !v.arePlentiful(r.Server) || d.spreadingLeft() <= 0 {
 			return
 		}
 		profile, _ := splittable(r)

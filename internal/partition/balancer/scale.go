@@ -27,8 +27,9 @@ const (
 const overloadedCost = 1
 
 // stolenCost is added for each part of its time that a server's machine loses. Its requests wait for the host
-// long before it counts as strained, and it is the likeliest to become so.
-const stolenCost = 2
+// long before it counts as strained, and it is the likeliest to become so. While servers can be
+// spared it is more, so that any empty server is a better choice than one on probation.
+const stolenCost, sparseStolenCost = 2, 5
 
 // trivialLoad is in shares. A server that has lately had more is in use. A range with less
 // gains nothing from company, and is placed so as to spread the data.
@@ -56,12 +57,15 @@ type scale struct {
 
 	provenWork   float64
 	machinePeaks machineTotals
+	machineLoads machineTotals
 
 	// By server.
 	speeds []float64 // Its capacity over the mean.
 	loads  []float64
 	peaks  []float64 // The weight that it has lately had, or is being given.
 	crowds []float64 // The cost of its residents and arrivals.
+
+	mayPass []bool // Some of its load is so new that it may.
 }
 
 func (p Policy) newScale(snapshot Snapshot) *scale {
@@ -74,7 +78,11 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 	for _, server := range snapshot.Servers {
 		capacity += server.Capacity / float64(count)
 	}
-	needed := p.serversNeeded(total, min(capacity, provenCapacity(snapshot)), count)
+	proven := min(capacity, provenCapacity(snapshot))
+	needed := p.serversNeeded(total, proven, count)
+	if needed < float64(count) { // Those in use would all seem slow beside the idle ones.
+		capacity = proven
+	}
 	s := &scale{
 		ranges: snapshot.Ranges, servers: snapshot.Servers,
 		quiet: needed < 1, ebbing: latest+trivialRequests < ebbFraction*total.Requests, sparse: needed < float64(count),
@@ -82,18 +90,36 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 		share:   p.share(total, min(needed, float64(count)), snapshot.Ranges),
 		weights: make([]float64, len(snapshot.Ranges)), provenWork: provenIn(snapshot).work, machinePeaks: newMachineTotals(snapshot.Servers),
 		speeds: make([]float64, count), loads: make([]float64, count), peaks: make([]float64, count), crowds: make([]float64, count),
+		mayPass: make([]bool, count), machineLoads: newMachineTotals(snapshot.Servers),
 	}
 	for i, server := range snapshot.Servers {
 		s.speeds[i] = significantSpeed(server.Capacity / capacity)
 		if server.Overloaded {
 			s.crowds[i] = overloadedCost
 		}
-		s.crowds[i] += stolenCost * server.Stolen
+		if server.Incoming != (Demand{}) {
+			s.put(i, server.Incoming.over(s.share))
+		}
 	}
 	for i := range snapshot.Ranges {
 		s.weigh(i)
 	}
 	return s
+}
+
+// machineCost is what a server's machine adds to its load, when choosing one. While servers
+// can be spared, that includes whatever its neighbours there carry beyond the mean machine's load.
+func (s *scale) machineCost(server int) float64 {
+	if !s.sparse {
+		return stolenCost * s.servers[server].Stolen
+	}
+	mean := s.needed / float64(len(s.machineLoads.totals))
+	return sparseStolenCost*s.servers[server].Stolen + max(0, s.machineLoads.beside(server, s.loads[server])-mean)
+}
+
+func (s *scale) addLoad(server int, weight float64) {
+	s.loads[server] += s.loadOn(server, weight)
+	s.machineLoads.add(server, s.loadOn(server, weight))
 }
 
 func (s *scale) weigh(i int) {
@@ -102,9 +128,10 @@ func (s *scale) weigh(i int) {
 	if r.Server == NoServer {
 		return
 	}
-	s.loads[r.Server] += s.loadOn(r.Server, s.weights[i])
+	s.addLoad(r.Server, s.weights[i])
 	s.addPeak(r.Server, max(s.weights[i], r.Peak/s.share.Requests))
 	s.crowds[r.Server] += residentCost
+	s.mayPass[r.Server] = s.mayPass[r.Server] || r.MayPass && s.weights[i] > trivialLoad
 	if r.Age < restTime { // Until routers have reached it, it may seem to draw nothing.
 		s.crowds[r.Server] += arrivalCost
 	}
@@ -197,7 +224,7 @@ func (s *scale) bestFor(weight float64, owner int) int {
 			beside := s.machinePeaks.beside(server, s.peaks[server])
 			cost = fullLoad + busyMachineCost*beside/(1+beside)
 		}
-		cost += s.crowds[server]
+		cost += s.crowds[server] + s.machineCost(server)
 		if cost < least && server != owner && !s.servers[server].Barred {
 			best, least = server, cost
 		}
@@ -206,7 +233,7 @@ func (s *scale) bestFor(weight float64, owner int) int {
 }
 
 func (s *scale) put(server int, weight float64) {
-	s.loads[server] += s.loadOn(server, weight)
+	s.addLoad(server, weight)
 	s.addPeak(server, weight)
 	s.crowds[server] += arrivalCost
 }
@@ -216,7 +243,7 @@ func (s *scale) addPeak(server int, weight float64) {
 	s.machinePeaks.add(server, weight)
 }
 
-func (s *scale) take(server int, weight float64) { s.loads[server] -= s.loadOn(server, weight) }
+func (s *scale) take(server int, weight float64) { s.addLoad(server, -weight) }
 
 // heaviestFirst sorts indexes by falling weight, keeping the order of equals.
 func heaviestFirst(indexes []int, weights []float64) []int {
@@ -232,18 +259,41 @@ func upTo(n int) []int {
 	return indexes
 }
 
+// fullWeight allows for an owner that has lately served only a part of a range's load.
+func (s *scale) fullWeight(i int) float64 {
+	if r := &s.ranges[i]; r.Queue.Standing > 0 {
+		return max(s.weights[i], r.RecentPeak/s.share.Requests)
+	}
+	return s.weights[i]
+}
+
+// addBacklog counts a range that arrives after a stop a second time, since its log is to be replayed and its
+// requests have waited. Where no server can be spared, that would only leave the load uneven.
+func (s *scale) addBacklog(server int, weight float64) {
+	if s.sparse {
+		s.crowds[server] += weight
+	}
+}
+
 // Rehome chooses a new server for each of the given ranges, other than its
 // present one if there is a choice. The snapshot must have a server that is not Barred.
 func Rehome(snapshot Snapshot, ranges []int) (servers []int) {
 	s := DefaultPolicy().newScale(snapshot)
+	for i, r := range snapshot.Ranges {
+		if r.Server != NoServer && r.Age < restTime {
+			s.addLoad(r.Server, s.fullWeight(i)-s.weights[i])
+			s.addBacklog(r.Server, s.fullWeight(i))
+		}
+	}
 	weights := make([]float64, len(ranges))
 	for i, r := range ranges {
-		weights[i] = s.weights[r]
+		weights[i] = s.fullWeight(r)
 	}
 	servers = make([]int, len(ranges))
 	for _, i := range heaviestFirst(upTo(len(ranges)), weights) {
 		servers[i] = s.bestFor(weights[i], snapshot.Ranges[ranges[i]].Server)
 		s.put(servers[i], weights[i])
+		s.addBacklog(servers[i], weights[i])
 	}
 	return servers
 }

@@ -76,8 +76,7 @@ func TestNothingMovesAsLoadEnds(t *testing.T) {
 	w.rate = 0
 	clear(w.actions)
 	w.gathered = 0
-	const byChance = 2 // Neighbours that were all but cold.
-	if _, actions := w.run(time.Minute); actions > min(w.actions[balancer.Merge], byChance) || w.gathered > 0 {
+	if _, actions := w.run(time.Minute); actions+w.gathered > 0 {
 		t.Errorf("%v, and %d moves to gather", w.actions, w.gathered)
 	}
 }

@@ -44,9 +44,6 @@ func (d *decision) splitByLoad() {
 	var hot []int
 	for i, r := range d.ranges {
 		tooHeavy := d.weights[i] > d.SplitAbove+d.slack(d.SplitAbove, r.Age)
-		if d.sparse && !d.taken[i] && d.loads[r.Server] <= pressingLoad { // Its server has far more room than shares show.
-			continue
-		}
 		if tooHeavy && !d.taken[i] && d.isWorthRelieving(r.Server) && r.Age >= settleTime && !r.isSpreading() && !holdsOneKey(r.Bounds) {
 			hot = append(hot, i)
 		}

@@ -14,7 +14,8 @@ const (
 	ownerExposure    = 16 // It is up to twice this for the server that does the most.
 	frontendExposure = 4
 	stolenExposure   = 160 // For all of its time, if its machine's host took that.
-	arrivalExposure  = 1   // The parts of one surge had better delay each other than anybody else.
+	arrivalExposure  = 1   // The parts of one surge had better delay each other than anybody else,
+	partExposure     = 32  // but a machine that has several may be saturated by them.
 
 	replicaWeight = 0.5
 	machineWeight = 0.75 // Of what the other nodes of the same machine are exposed to.
@@ -29,13 +30,14 @@ type vacancies struct {
 	free     []int     // Those that may be given a range.
 
 	machineExposure machineTotals
+	machineParts    machineTotals // The recent parts of splits for queues.
 	proven          proven
 }
 
 func newVacancies(snapshot Snapshot) *vacancies {
 	count := len(snapshot.Servers)
 	v := &vacancies{servers: snapshot.Servers, work: make([]float64, count), exposure: make([]float64, count), used: make([]bool, count)}
-	v.machineExposure, v.proven = newMachineTotals(snapshot.Servers), provenIn(snapshot)
+	v.machineExposure, v.machineParts, v.proven = newMachineTotals(snapshot.Servers), newMachineTotals(snapshot.Servers), provenIn(snapshot)
 	owns := make([]bool, count)
 	unsettled := make([]bool, count) // It has yet to show what a new range takes.
 	mostWork := 1.0
@@ -44,6 +46,9 @@ func newVacancies(snapshot Snapshot) *vacancies {
 			v.work[r.Server] += r.work()
 			owns[r.Server], mostWork = true, max(mostWork, v.work[r.Server])
 			unsettled[r.Server] = unsettled[r.Server] || r.Age < settleTime && r.Demand.Requests >= 1 || r.Busy && r.Saturates > 0
+			if r.isSpreading() {
+				v.machineParts.add(r.Server, 1)
+			}
 		}
 	}
 	queueing := 0
@@ -53,6 +58,9 @@ func newVacancies(snapshot Snapshot) *vacancies {
 		}
 		if server.ServesClients {
 			v.addExposure(s, frontendExposure)
+		}
+		if server.Expecting {
+			v.machineParts.add(s, 1)
 		}
 		if server.Queueing {
 			queueing++
@@ -88,7 +96,7 @@ func (v *vacancies) exposureAt(server int) float64 {
 
 // harm is how much other work a busy range would delay at a server.
 func (v *vacancies) harm(server int) float64 {
-	harm := v.exposureAt(server)
+	harm := v.exposureAt(server) + partExposure*v.machineParts.beside(server, 0)
 	for _, replica := range v.servers[server].Replicas {
 		harm += replicaWeight * v.exposureAt(replica)
 	}
@@ -108,9 +116,9 @@ func (v *vacancies) countUnused(from int) int {
 	return len(slices.DeleteFunc(v.beyond(from), func(s int) bool { return isUsed(s) || slices.ContainsFunc(v.servers[s].Replicas, isUsed) }))
 }
 
-// arePlentiful reports whether a quarter of the servers are free and have no work.
-func (v *vacancies) arePlentiful() bool {
-	return 4*len(slices.DeleteFunc(slices.Clone(v.free), func(s int) bool { return v.work[s] > 0 })) >= len(v.servers)
+// arePlentiful reports whether a quarter of the servers are free, and have next to no work beside the given one.
+func (v *vacancies) arePlentiful(from int) bool {
+	return 4*len(slices.DeleteFunc(slices.Clone(v.free), func(s int) bool { return v.work[s] > minMovedWork*v.work[from] })) >= len(v.servers)
 }
 
 // take chooses up to n of the servers that have room for another's load, on different machines if there are enough. They then have none.
@@ -122,6 +130,7 @@ func (v *vacancies) takeAmong(servers []int, n int) (taken []int) {
 		isBest := func(s int) bool { return s == best }
 		taken, servers, v.free = append(taken, best), slices.DeleteFunc(servers, isBest), slices.DeleteFunc(v.free, isBest)
 		v.expose(best, arrivalExposure)
+		v.machineParts.add(best, 1)
 		isBeside := func(s int) bool { return v.servers[s].Machine == v.servers[best].Machine }
 		if apart := slices.DeleteFunc(slices.Clone(servers), isBeside); len(apart) >= n-len(taken) {
 			servers = apart

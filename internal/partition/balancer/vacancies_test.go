@@ -114,6 +114,18 @@ func TestRangesAvoidAMachineThatUsuallyLosesMoreTimeThanOthers(t *testing.T) {
 	}
 }
 
+func TestAnEmptyServerIsABetterHeirThanALightOneOnProbation(t *testing.T) {
+	snapshot := Snapshot{Servers: ringOf(80, 0)}
+	for server := range 11 {
+		snapshot.Ranges = append(snapshot.Ranges, Range{Server: server, Demand: Demand{2000, 0.06}, Latest: 2000, Age: time.Hour})
+	}
+	snapshot.Ranges[1].Demand, snapshot.Ranges[0].Demand = Demand{100, 0.003}, Demand{500, 0.015}
+	snapshot.Servers[1].Stolen = 0.25
+	if heir := Rehome(snapshot, []int{0})[0]; heir == 1 {
+		t.Error("the range went to the machine that has just been emptied")
+	}
+}
+
 func TestAServersRangesGoToOneOtherWhileServersCanBeSpared(t *testing.T) {
 	snapshot := Snapshot{Servers: ringOf(80, 0)}
 	add := func(server int, requests float64) {
@@ -130,5 +142,102 @@ func TestAServersRangesGoToOneOtherWhileServersCanBeSpared(t *testing.T) {
 	heirs := Replace(snapshot, upTo(len(owners)), owners)
 	if heirs[0] == heirs[1] || !slices.Equal(heirs, slices.Repeat(heirs[:2], 6)) || max(heirs[0], heirs[1]) >= 24 {
 		t.Errorf("they went to %v, and after a failure would go to %v", heirs, Rehome(snapshot, upTo(len(owners))))
+	}
+}
+
+func TestAPartIsSplitAgainIfItsBacklogHardlyDrains(t *testing.T) {
+	for offered, want := range map[float64]bool{40: false, 95: true} {
+		parts := slices.Repeat([]Range{{Saturates: 100, Latest: 100, Age: drainTime}}, 10)
+		parts[0].Queue = Queue{Standing: drainTime, Delay: time.Second, Offered: offered * requestBytes, Served: 100 * requestBytes}
+		if got := parts[0].callsForRelief(false, parts); got != want {
+			t.Errorf("offered %.0f a second, of which it serves 100: split again is %t", offered, got)
+		}
+	}
+}
+
+// onSharedMachines has three servers on each machine, and a range that is hardly used on each of them.
+func onSharedMachines(servers int) Snapshot {
+	snapshot := Snapshot{Servers: ringOf(servers, 0)}
+	for i := range servers {
+		snapshot.Servers[i].Machine = fmt.Sprint(i % (servers / 3))
+		snapshot.Ranges = append(snapshot.Ranges, Range{Server: i, Age: time.Hour, Demand: Demand{100, 0.003}, Latest: 100})
+	}
+	return snapshot
+}
+
+func TestThePartsOfSuccessiveSplitsShareNoMachine(t *testing.T) {
+	const machines = 100
+	snapshot, used := onSharedMachines(3*machines), map[int]bool{}
+	for i := range snapshot.Servers { // A few machines would otherwise be the first choice every time.
+		snapshot.Servers[i].Stolen = 0.001 * float64(i%machines)
+	}
+	for hot := range 3 {
+		snapshot.Ranges[hot].Latest = 5000
+		for _, server := range Room(snapshot, hot, 15) {
+			if used[server%machines] {
+				t.Fatalf("split %d sends a part to machine %d again", hot, server%machines)
+			}
+			used[server%machines] = true
+			snapshot.Ranges = append(snapshot.Ranges, Range{Server: server, Busy: true, Saturates: 5000})
+		}
+	}
+}
+
+func TestARangeAvoidsALightServerOnABusyMachine(t *testing.T) {
+	const machines = 100
+	snapshot := onSharedMachines(3 * machines)
+	for i := range 30 {
+		snapshot.Ranges[i].Demand, snapshot.Ranges[machines+i].Demand = Demand{2000, 0.06}, Demand{80, 0.0024}
+	}
+	if heir := Rehome(snapshot, []int{0})[0]; heir%machines < 30 {
+		t.Errorf("it went to server %d", heir)
+	}
+}
+
+// An idle server's capacity leaves out what its requests would cost in the kernel.
+func TestGatheredServersAreNotRelievedForSeemingSlowerThanIdleOnes(t *testing.T) {
+	snapshot := Snapshot{Servers: ringOf(160, 0)}
+	for i := range 80 {
+		snapshot.Servers[i%20].Capacity = 0.6
+		snapshot.Ranges = append(snapshot.Ranges, Range{Server: i % 20, Age: time.Hour, Demand: Demand{500, 0.015}, Latest: 500, Peak: 500, RecentPeak: 500})
+	}
+	if actions := DefaultPolicy().Decide(snapshot).Actions; len(actions) > 0 {
+		t.Errorf("%d actions, the first because %s", len(actions), actions[0].Reason)
+	}
+}
+
+// Every server owns some range that is hardly used.
+func TestAPartThatKeepsUpIsSplitAgainIfItIsNearWhatSaturatesAServer(t *testing.T) {
+	for requests, want := range map[float64]int{2000: 0, 3200: 1} {
+		snapshot := onSharedMachines(300)
+		for i := range 20 {
+			part := &snapshot.Ranges[i]
+			part.Latest, part.Saturates, part.Age, part.SinceQueue = 1800, 6000, 2*drainTime, drainTime
+		}
+		snapshot.Ranges[0].Latest = requests
+		for i := range 200 {
+			snapshot.Ranges[0].Samples = append(snapshot.Ranges[0].Samples, fmt.Appendf(nil, "k%03d", i*37%50))
+		}
+		splits := slices.DeleteFunc(DefaultPolicy().Decide(snapshot).Actions, func(a Action) bool { return a.Kind != Split })
+		if len(splits) != want {
+			t.Errorf("at %.0f requests a second there were %d splits", requests, len(splits))
+		}
+	}
+}
+
+// By batching, a saturated owner serves several times what it would with no queue.
+func TestASurgesPartsHaveLessThanAShareEachHoweverMuchItsOwnerServes(t *testing.T) {
+	snapshot := onSharedMachines(600)
+	for i := range 75 {
+		snapshot.Ranges[i].Demand = Demand{1300, 0.04}
+	}
+	hot := &snapshot.Ranges[0]
+	hot.Latest, hot.Queue = 6000, Queue{Standing: time.Second / 4, Offered: 36000 * requestBytes, Served: 20000 * requestBytes}
+	for i := range 400 {
+		hot.Samples = append(hot.Samples, fmt.Appendf(nil, "k%03d", i*37%100))
+	}
+	snapshot.Servers[0].LoadHasRisen, snapshot.Servers[0].Queueing = true, true
+	if parts := len(DefaultPolicy().Decide(snapshot).Actions[0].Parts); parts < 36000/1600 {
+		t.Errorf("there are %d parts", parts)
 	}
 }

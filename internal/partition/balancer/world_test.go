@@ -53,6 +53,10 @@ func newTraffic(surging int) *traffic {
 		popularity[surging] += sum * 0.4 / 0.6
 		sum /= 0.6
 	}
+	return trafficOf(regions, popularity, sum)
+}
+
+func trafficOf(regions []region, popularity []float64, sum float64) *traffic {
 	t := &traffic{starts: []int{0}, cumulative: []balancer.Demand{{}}}
 	for _, r := range regions {
 		for _, p := range popularity {
@@ -116,6 +120,8 @@ type world struct {
 	speeds  map[int]float64 // Of the servers that cannot carry the usual serverCapacity.
 	ranges  []*simulated
 
+	amend func(*balancer.Snapshot) // If set, it adds what the model lacks.
+
 	blobBytesPerKey int64
 	actions         map[balancer.Kind]int
 	gathered        int // These moves go on under steady load, for a while, and are not among the actions.
@@ -132,6 +138,7 @@ type simulated struct {
 	lastHalf   balancer.Demand // The rate in the previous half of its reporting window.
 	meter      balancer.Meter
 	sampled    bool
+	saturates  float64
 }
 
 // newWorld deals out equal ranges, which together hold blobBytes.
@@ -165,8 +172,10 @@ func (w *world) newRange(bounds keys.Interval, server int, guess balancer.Demand
 	return r
 }
 
-func (w *world) surge(depot int) {
-	w.traffic = newTraffic(depot)
+func (w *world) surge(depot int) { w.setTraffic(newTraffic(depot)) }
+
+func (w *world) setTraffic(t *traffic) {
+	w.traffic = t
 	for _, r := range w.ranges {
 		r.mix, r.hottest = w.traffic.between(r.first, r.end), w.traffic.hottest(r.first, r.end)
 	}
@@ -219,14 +228,17 @@ func (w *world) snapshot() balancer.Snapshot {
 	for i, r := range w.ranges {
 		snapshot.Ranges[i] = balancer.Range{
 			Bounds: r.bounds, Server: r.server, Busy: r.age <= step, Age: r.age - step, SinceQueue: time.Hour,
-			Demand: r.meter.Demand(), Surging: r.meter.Surging(), Latest: r.lastHalf.Requests, Peak: r.meter.Peak(), RecentPeak: r.meter.RecentPeak(),
-			BlobBytes: int64(r.end-r.first) * w.blobBytesPerKey,
+			Demand: r.meter.Demand(), Surging: r.meter.Surging(), MayPass: r.meter.MayPass(), Latest: r.lastHalf.Requests, Peak: r.meter.Peak(), RecentPeak: r.meter.RecentPeak(),
+			BlobBytes: int64(r.end-r.first) * w.blobBytesPerKey, Saturates: r.saturates,
 		}
 		if r.sampled && r.end-r.first == 1 && len(r.bounds.End) > len(r.bounds.Start) {
 			snapshot.Ranges[i].Samples = [][]byte{} // Spares the simulation a pointless draw.
 		} else if r.sampled {
 			snapshot.Ranges[i].Samples = w.sample(r)
 		}
+	}
+	if w.amend != nil {
+		w.amend(&snapshot)
 	}
 	return snapshot
 }
@@ -279,6 +291,7 @@ func (w *world) results(a balancer.Action, sources []*simulated) (results []*sim
 			w.t.Fatalf("%+v makes the range %v", a, bounds)
 		}
 		results = append(results, w.newRange(bounds, part.Server, demand.Times(part.Fraction)))
+		results[i].saturates = cmp.Or(a.Saturates, sources[0].saturates)
 	}
 	return results
 }

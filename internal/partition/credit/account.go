@@ -10,6 +10,10 @@ const (
 	// serviceTolerance is how long admitted requests may wait for a range's log, its flushes or the processors.
 	serviceTolerance = 100 * time.Millisecond
 
+	// Writes wait for tables side by side, so fewer in flight would wait no less. Only beyond this, which
+	// is half the life of an attempt, does such a wait count as a queue. See journal/bugs/cold-writes.md.
+	coldTolerance = 500 * time.Millisecond
+
 	// A router's report of its backlog counts for backlogLife, since its requests may all have timed out.
 	backlogLife = 2 * time.Second
 
@@ -128,7 +132,7 @@ func (a *Account) noteServed(c *Claim, replyBytes int, now time.Duration) {
 	if a.answers == 0 || took < a.quickest {
 		a.quickest = took
 	}
-	a.delays += took
+	a.delays += took - min(c.ColdFor, coldTolerance, took)
 	a.answers++
 	if a.limit.isDue(now) {
 		before := a.limit.bytes

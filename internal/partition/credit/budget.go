@@ -9,6 +9,10 @@ const (
 	// Busy processors delay round trips too, but gain by the larger batches. So the tolerance then grows up to this.
 	busyTransitTolerance = 25 * time.Millisecond
 
+	// A stolen processor or a slow router delays a few round trips, and a cut for that would hold requests back for far longer.
+	// So a server that has had no standing queue for calmSpan cuts its budget only for a delay that lasts for passingDelay.
+	passingDelay, calmSpan = 150 * time.Millisecond, time.Second
+
 	// An account that holds less than this fraction of the budget is admitted even if the budget is spent.
 	assuredDivisor = 4
 
@@ -33,11 +37,12 @@ type Budget struct {
 	answers   answers
 	transit   time.Duration // The least that has been reported since the limit's review, or zero.
 
-	queue           queue
-	waitingAccounts int
-	heldBytes       int64    // The memory of the requests that wait.
-	overdue         []*Claim // They have left the queue, and Next has yet to return them.
-	sweptAt         time.Duration
+	queue              queue
+	waitingAccounts    int
+	heldBytes          int64    // The memory of the requests that wait.
+	overdue            []*Claim // They have left the queue, and Next has yet to return them.
+	sweptAt            time.Duration
+	emptyAt, crowdedAt time.Duration // When a review last found no queue, and a standing one.
 
 	routers routerCount
 }
@@ -177,9 +182,24 @@ func (b *Budget) Hear(c *Claim, d Demand, now time.Duration) {
 	b.review(now)
 }
 
+func (b *Budget) grace(now time.Duration) time.Duration {
+	if b.crowdedAt == 0 || b.queue.claims > 0 && now-b.emptyAt > maxQueueBreak {
+		b.crowdedAt = now
+	} else if b.queue.claims == 0 {
+		b.emptyAt = now
+	}
+	if now-b.crowdedAt < calmSpan {
+		return 0
+	}
+	return passingDelay
+}
+
 func (b *Budget) review(now time.Duration) {
+	if !b.limit.isDue(now) {
+		return
+	}
+	b.limit.grace = b.grace(now)
 	switch {
-	case !b.limit.isDue(now):
 	case b.transit != 0:
 		b.limit.review(b.transit, b.used(now), now)
 		b.transit = 0

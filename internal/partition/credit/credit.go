@@ -73,6 +73,9 @@ type Claim struct {
 	Asks        bool // Its body is still at the router.
 	Waiter      any  // For the user, to find the request when its turn comes.
 
+	// ColdFor is how long its command has waited for tables that were not cached. It may be set until the claim leaves.
+	ColdFor time.Duration
+
 	cost       int64 // What it has been charged. Zero unless it is admitted.
 	admittedAt time.Duration
 	waiting    *keyQueue

@@ -25,7 +25,7 @@ var unevenSeeds = map[string][]uint64{
 	"TestTheNeighboursOfAnOverloadHardlyWait/another_tenant": {138, 193},
 	"TestTheNeighboursOfAnOverloadHardlyWait/another_range":  {96, 193},
 	"TestWhatCannotBeServedInTimeIsRefusedAtOnce":            {12, 61, 95, 99, 140, 165, 190},
-	"TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt":       {27, 59, 69, 88, 91, 108, 126, 136, 168, 186, 189},
+	"TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt":       {59, 69, 88, 91, 108, 126, 136, 168, 189},
 }
 
 // hardSeeds are further shapes that a test always draws, since it has failed on them.
@@ -33,7 +33,7 @@ var hardSeeds = map[string][]uint64{
 	// A write takes most of serviceTolerance even when it is alone.
 	"TestAnOverloadFillsTheLinkAndNotItsQueue":           {53, 313, 333, 615, 875},
 	"TestATenantGetsItsShareHoweverManyRangesAnotherHas": {53, 96, 138, 193, 194},
-	"TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt":   {19},
+	"TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt":   {19, 27, 186},
 
 	// Their crowds begin with uploads that are quick by chance.
 	"TestACrowdOfUploadsIsServedInTimeIfTheOwnersLinkHasRoom":         {34, 51, 98},

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -22,6 +23,42 @@ func TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt(t *testing.T) {
 		if l.refused+l.expired > 0 || l.longestWait() > time.Second {
 			w.missIsAdmitted = float64(len(l.waits))/4 >= w.capacity(l)/5 && l.longestWait() <= 4500*time.Millisecond
 			return fmt.Sprintf("%.2f of the link was used, and requests waited for %v", float64(len(l.waits))/4/w.capacity(l), l.longestWait())
+		}
+		return ""
+	})
+}
+
+// steal stops the owner's machine for 2 to 60 ms at a time, and three tenths of the time in all.
+func (w *world) steal() {
+	pause := time.Duration(between(w.random, 2e6, 60e6))
+	w.in.freeAt, w.out.freeAt = max(w.in.freeAt, w.now)+pause, max(w.out.freeAt, w.now)+pause
+	w.after(pause+time.Duration(w.random.ExpFloat64()*40e6), w.steal)
+}
+
+func TestPausesDoNotMakeAnOwnerWithRoomHoldRequestsBack(t *testing.T) {
+	forEachWorld(t, func(w *world, _ *load) string {
+		w.shape = shape{routers: 200, bytesPerSecond: 40e6, roundTrip: 2 * time.Millisecond, sync: 20 * time.Millisecond}
+		w.detour = func(router int) time.Duration {
+			if router%5 == 0 {
+				return time.Duration(between(w.random, 1e6, 100e6))
+			}
+			return time.Duration(w.random.ExpFloat64() * 2e6)
+		}
+		var loads []*load
+		for range 4 {
+			to := w.newRange()
+			loads = append(loads, &load{to: to, keys: 1000, bytes: 800}, &load{to: to, keys: 1000, bytes: 800, writes: true})
+		}
+		for _, l := range loads {
+			w.offer(l, 250)
+		}
+		w.settle(5*time.Second, loads...)
+		w.steal()
+		w.run(3 * time.Second)
+		for _, l := range loads {
+			if held := slices.Max(l.held); held > 100*time.Millisecond {
+				return fmt.Sprintf("a request waited %v for credit", held)
+			}
 		}
 		return ""
 	})

@@ -20,6 +20,7 @@ const (
 type limit struct {
 	bytes, least, most int64
 	tolerance          time.Duration
+	grace              time.Duration // For so long the delay may be over its target before anything is cut.
 
 	delay    time.Duration // At the last review.
 	unloaded time.Duration // The least delay since the bytes in flight were last as few as they can be.
@@ -27,7 +28,8 @@ type limit struct {
 
 	settledAt  time.Duration // When the last cut will have shown in the delay.
 	reviewedAt time.Duration
-	peak       int64 // The most in flight since then.
+	metAt      time.Duration // When the delay was last within its target.
+	peak       int64         // The most in flight since then.
 }
 
 func newLimit(tolerance time.Duration, most int64) limit {
@@ -56,6 +58,8 @@ func (l *limit) review(delay time.Duration, inFlight int64, now time.Duration) {
 	switch {
 	case used <= 1: // Growth stops short of the target, since the delay lags behind it.
 		bytes = max(bytes, min(bytes*(1+(0.8-used)/2), float64(l.peak)/max(used, 0.3)))
+		l.metAt = now
+	case now-l.metAt < l.grace:
 	case 2*l.peak < l.bytes: // The limit has held nothing back yet.
 		bytes *= max(1/used, 0.5)
 	case settled: // Half of the way at a time, since a cut that goes too far leaves the link idle.

@@ -45,6 +45,9 @@ type world struct {
 	// elsewhere is how long an upload's body spends on others' links and disks, on each of its two ways. It may be nil.
 	elsewhere func() time.Duration
 
+	// detour is what a router's own machine adds to a packet's way. It may be nil.
+	detour func(router int) time.Duration
+
 	missIsAdmitted bool // A check has missed its bound, but by no more than the known issues say.
 }
 
@@ -92,6 +95,13 @@ func (w *world) sendBody(l *link, bytes int, arrive func()) {
 	}
 }
 
+func (w *world) viaRouter(r *request, arrive func()) func() {
+	if w.detour == nil {
+		return arrive
+	}
+	return func() { w.after(w.detour(r.from), arrive) }
+}
+
 // modelRange is a range at the owner, and its route at each router.
 type modelRange struct {
 	accounts     *Accounts
@@ -120,6 +130,7 @@ type load struct {
 
 	stopped          bool
 	waits            []time.Duration // Of those that were served.
+	held             []time.Duration // The parts of those that were waits for credit.
 	refused, expired int
 }
 
@@ -199,7 +210,7 @@ func (w *world) depart(r *request) {
 	if r.asking {
 		bytes = 0
 	}
-	w.send(&w.in, bytes, func() {
+	w.send(&w.in, bytes, w.viaRouter(r, func() {
 		r.atOwner = Claim{Tenant: c.Tenant, Key: c.Key, Size: c.Size, Since: w.now, Deadline: c.Deadline, Asks: r.asking, Waiter: r}
 		switch verdict := w.budget.Enter(&r.atOwner, &r.to.accounts[r.class], demand, w.now); {
 		case verdict == Refused && r.asking:
@@ -208,7 +219,7 @@ func (w *world) depart(r *request) {
 			w.decided(r)
 		}
 		w.wakeOwner()
-	})
+	}))
 }
 
 // holdRefusal delays the answer to an upload that its owner has refused, as a router does.
@@ -258,7 +269,7 @@ func (w *world) serve(r *request, replyBytes int) {
 
 func (w *world) answer(r *request, bytes int, then func()) {
 	grant := w.budget.Grant(&r.atOwner, w.now)
-	w.send(&w.out, bytes, func() {
+	w.send(&w.out, bytes, w.viaRouter(r, func() {
 		r.window().Hear(grant, true, w.now)
 		then()
 		for c := r.window().Next(w.now); c != nil; c = r.window().Next(w.now) {
@@ -269,13 +280,14 @@ func (w *world) answer(r *request, bytes int, then func()) {
 				next.end(false)
 			}
 		}
-	})
+	}))
 }
 
 func (w *world) end(r *request, served bool) {
 	r.window().Leave(&r.atRouter, served, w.now)
 	if served {
 		r.waits = append(r.waits, w.now-r.atRouter.Since)
+		r.held = append(r.held, r.atRouter.admittedAt-r.atRouter.Since+r.atOwner.admittedAt-r.atOwner.Since)
 	} else {
 		r.expired++
 	}
@@ -287,7 +299,7 @@ func (w *world) settle(d time.Duration, loads ...*load) {
 	w.run(d)
 	w.in.longest, w.out.longest = 0, 0
 	for _, l := range loads {
-		l.waits, l.refused, l.expired = nil, 0, 0
+		l.waits, l.held, l.refused, l.expired = nil, nil, 0, 0
 	}
 }
 

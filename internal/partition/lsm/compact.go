@@ -102,7 +102,11 @@ func (c *compaction) run(ctx context.Context) error {
 func (c *compaction) interlude() *compaction {
 	v := c.tree.view.Load()
 	newer := sort.Search(len(v.runs), func(i int) bool { return v.runs[i].id <= c.inputs[0] })
-	merge := c.tree.newCompaction(v.layout, c.tree.policy.tier(v.shapes[:newer]))
+	next := c.tree.policy.tier(v.shapes[:newer])
+	if len(v.runs) >= crowdedRuns+quickMergeRuns/2 { // It lets a few gather, or it would rewrite them after every flush.
+		next = thin(v.shapes[:newer])
+	}
+	merge := c.tree.newCompaction(v.layout, next)
 	merge.between = c.between
 	return merge
 }
@@ -163,7 +167,7 @@ func (c *compaction) merge(m *merger, newer *shadows, older *prober, out *runWri
 		}
 		needed := value != nil
 		if !needed {
-			_, _, needed = older.probe(key)
+			_, needed = older.probe(key)
 		}
 		if needed && !newer.hide(key) {
 			if err := c.copyRow(cursor, out); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"strake/internal/partition/lsm/memtable"
+	"strake/internal/partition/lsm/sstable"
 )
 
 // A flush learns how much it overwrites by probing for a sample of its puts: one
@@ -14,6 +15,9 @@ const (
 	alwaysSampledBytes = 8 << 10
 )
 
+// maxFilteredRuns bounds the memory of the runs' filters, which is outside the cache.
+const maxFilteredRuns = 12
+
 // Flush writes all frozen memtables, which must be durable, as the newest run.
 // After an error it may be tried again. It may overlap Compact, but not itself.
 func (t *Tree) Flush(ctx context.Context) error {
@@ -22,7 +26,7 @@ func (t *Tree) Flush(ctx context.Context) error {
 	if len(v.frozen()) == 0 {
 		return nil
 	}
-	f := flush{view: v, older: prober{ctx: ctx, runs: v.runs}, killedBytes: make([]int64, len(v.runs))}
+	f := flush{view: v, older: newFlushProber(ctx, v.runs, t.filterTimeout), killedBytes: make([]int64, len(v.runs))}
 	discarded := maskFor(v.frozen(), memtable.Newest, t.bounds)
 	f.discards = planDiscards(ctx, discarded, v.runs)
 	if t.leavesInLog() {
@@ -45,9 +49,11 @@ type flush struct {
 	view        *view
 	out         *runWriter
 	logged      logSources
-	older       prober
+	older       *flushProber
 	discards    []discard
 	puts        int
+	keys        sstable.KeySet
+	filter      sstable.Filter
 	killedBytes []int64 // What the new run turns to garbage in each of the view's runs.
 }
 
@@ -59,6 +65,7 @@ func (f *flush) write(discarded mask) error {
 		if err := f.out.step(len(value)); err != nil {
 			return err
 		}
+		f.older.pass(len(value))
 		if _, hidden := discarded.hides(key); hidden {
 			continue
 		}
@@ -72,10 +79,12 @@ func (f *flush) write(discarded mask) error {
 		}
 	}
 	f.logged.finish()
+	f.filter = f.keys.Filter()
 	return f.out.endTable()
 }
 
 func (f *flush) add(key, value []byte, seq uint64) error {
+	f.keys.Add(key)
 	if len(f.logged) > 0 {
 		if p, ok := f.logged.point(f.out.tree, seq, value); ok {
 			return f.out.addPointer(key, p, true)
@@ -93,17 +102,17 @@ func (f *flush) samplePut(key, value []byte) {
 		}
 		weight = putsPerSample
 	}
-	if i, rowBytes, shadows := f.older.probe(key); shadows {
-		f.killedBytes[i] += weight * rowBytes
+	if old, shadows := f.older.probe(key); shadows {
+		f.killedBytes[old.run] += weight * old.rowBytes
 	}
 }
 
 // needsTombstone is false for a key that lived and died in memory. The answer
 // outlasts a concurrent compaction, which adds no key to the older runs.
 func (f *flush) needsTombstone(key []byte) bool {
-	i, rowBytes, shadows := f.older.probe(key)
+	old, shadows := f.older.probe(key)
 	if shadows {
-		f.killedBytes[i] += rowBytes
+		f.killedBytes[old.run] += old.rowBytes
 	}
 	return shadows
 }
@@ -127,6 +136,9 @@ func (t *Tree) installFlush(f *flush) {
 		t.compaction.discards = append(t.compaction.discards, f.discards...)
 	}
 	t.lastRunID++
-	runs = slices.Insert(runs, 0, run{windows: f.out.windows, id: t.lastRunID})
+	runs = slices.Insert(runs, 0, run{windows: f.out.windows, id: t.lastRunID, filter: f.filter})
+	if len(runs) > maxFilteredRuns {
+		runs[maxFilteredRuns].filter = sstable.Filter{}
+	}
 	t.publish(slices.Clone(current.buffers[:len(current.buffers)-len(f.view.frozen())]), runs)
 }

@@ -2,12 +2,16 @@ package lsm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm/memtable"
 	"strake/internal/partition/lsm/sstable"
+	"strake/internal/wait"
 )
 
 // source is a memtable's or a run's rows, in order. A nil value is a tombstone.
@@ -23,6 +27,7 @@ type source interface {
 type merger struct {
 	heads   []head // By key and then age. Exhausted sources are removed.
 	started bool
+	atOnce  int   // How many runs its first seek may read at once, or zero to read them in turn.
 	err     error // Set by a source that fails, which ends the merge.
 
 	bufferCursors []memtable.Cursor
@@ -60,6 +65,9 @@ func (m *merger) addBuffers(buffers []*buffer, seq uint64, onePartition bool) {
 func (m *merger) addRuns(ctx context.Context, runs []run, within keys.Interval, access sstable.Access) {
 	m.runCursors = slices.Grow(m.runCursors, len(runs))[:len(runs)]
 	for i, r := range runs {
+		if access.OnePartition && !r.filter.Admits(access.PartitionHash) {
+			continue
+		}
 		if windows := r.overlapping(within); len(windows) > 0 {
 			m.runCursors[i].runPosition = runPosition{ctx: ctx, windows: windows, within: within, access: access, err: &m.err}
 			m.heads = append(m.heads, head{source: &m.runCursors[i], age: len(m.heads)})
@@ -81,10 +89,43 @@ func (m *merger) seek(key []byte) {
 	for behind < len(m.heads) && (!m.started || bytes.Compare(m.heads[behind].key, key) < 0) {
 		behind++
 	}
+	first := !m.started && m.atOnce > 0
 	m.started = true
 	for i := behind - 1; i >= 0 && m.err == nil; i-- {
+		c, isRun := m.heads[i].source.(*runCursor)
 		m.reorder(i, m.heads[i].source.Seek(key))
+		if first && isRun && c.HasMissed() && m.err == nil {
+			i = m.seekRunsTogether(c.ctx, i, key)
+		}
 	}
+}
+
+// seekRunsTogether makes the first seek in the runs among the heads before end, and returns how many heads are left before those.
+// Once one run's block was not cached, the others' seldom are, and a scan would wait for each in turn. See journal/many-rows.md.
+func (m *merger) seekRunsTogether(ctx context.Context, end int, key []byte) (start int) {
+	start = slices.IndexFunc(m.heads[:end], func(h head) bool { _, isRun := h.source.(*runCursor); return isRun })
+	if start < 0 || end-start < 2 {
+		return end
+	}
+	waiting, err := wait.Announce(ctx)
+	more := make([]bool, end)
+	var seeks errgroup.Group
+	seeks.SetLimit(m.atOnce)
+	for i := start; i < end && err == nil; i++ {
+		c := m.heads[i].source.(*runCursor)
+		seeks.Go(func() (err error) {
+			c.ctx, c.err = waiting, &err
+			more[i] = c.Seek(key)
+			c.ctx, c.err = ctx, &m.err
+			c.SetContext(ctx)
+			return err
+		})
+	}
+	m.err = cmp.Or(err, seeks.Wait())
+	for i := end - 1; i >= start; i-- {
+		m.reorder(i, more[i])
+	}
+	return start
 }
 
 // next moves past every version of the current key.

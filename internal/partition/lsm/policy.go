@@ -52,6 +52,10 @@ var defaultPolicy = policy{growth: 3.5, youngGrowth: 7, maxRuns: 12, garbageShar
 const (
 	sufferingRuns = 16 // The number at which urgency reaches one.
 
+	// A merge removes no run until it ends, and writes stop at not many more than crowdedRuns.
+	// So from there each merge is a quick one, of at most quickMergeRuns.
+	crowdedRuns, quickMergeRuns = 32, 6
+
 	// Runs up to the size of a flush are mostly still in the cache, where many cost
 	// reads little. Letting more of them gather saves their rows a rewriting.
 	youngRunBytes = 32 << 20
@@ -68,6 +72,9 @@ const (
 func (p policy) choose(runs []runShape, mode Mode) plan {
 	if mode == Everything {
 		return plan{end: len(runs), urgency: 1}
+	}
+	if len(runs) >= crowdedRuns {
+		return thin(runs)
 	}
 	tiering, cleaning := p.tier(runs), p.clean(runs, mode)
 	// Cleaning goes first, since what it drops need not be merged, unless there are too many runs.
@@ -127,6 +134,17 @@ func (p policy) tier(runs []runShape) plan {
 		return plan{}
 	}
 	return plan{first: enough.first, end: enough.end, urgency: float64(len(runs)) / sufferingRuns}
+}
+
+// thin returns the quick merge that removes most runs for each byte that it writes.
+func thin(runs []runShape) (best plan) {
+	var bestYield float64
+	for m := range merges(runs) {
+		if yield := float64(m.runs()-1) / float64(m.liveBytes); m.runs() <= quickMergeRuns && yield > bestYield {
+			best, bestYield = plan{first: m.first, end: m.end, urgency: float64(len(runs)) / sufferingRuns}, yield
+		}
+	}
+	return best
 }
 
 // clean reclaims garbage once there is too much.

@@ -1,6 +1,9 @@
 package lsm
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestPolicy(t *testing.T) {
 	const mib = 1 << 20
@@ -22,6 +25,9 @@ func TestPolicy(t *testing.T) {
 		"six young ones can wait":     {sized(8, 8, 8, 8, 8, 8, 256), Needed, 0, 0},
 		"seven merge":                 {sized(8, 8, 8, 8, 8, 8, 8, 256), Needed, 0, 7},
 		"too many merge anyway":       {sized(1, 1, 1, 4, 16, 64, 256, 1<<10, 4<<10, 16<<10, 64<<10, 256<<10, 1<<20), Needed, 0, 3},
+		"many merge at once":          {sized(slices.Repeat([]int64{8}, crowdedRuns-1)...), Needed, 0, crowdedRuns - 1},
+		"a crowd is thinned first":    {sized(slices.Repeat([]int64{8}, crowdedRuns)...), Needed, 0, quickMergeRuns},
+		"where that is quickest":      {sized(append(slices.Repeat([]int64{8}, crowdedRuns), 1, 1, 1)...), Needed, crowdedRuns, crowdedRuns + 3},
 		"everything":                  {sized(1, 64), Everything, 0, 2},
 		"modest garbage waits":        {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Needed, 0, 0},
 		"modest garbage goes if idle": {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Idle, 1, 2},

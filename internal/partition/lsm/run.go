@@ -6,12 +6,16 @@ import (
 	"sort"
 
 	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/sstable"
 )
 
 // run is a sorted list of disjoint windows.
 type run struct {
 	windows []*window
 	id      uint64 // Higher in newer runs. It has no meaning outside this Tree.
+
+	// filter covers all of a run that this Tree has flushed, until a compaction adds to it. Most reads pass such runs by.
+	filter sstable.Filter
 
 	// deadBytes estimates what rewriting the run would free: rows that newer runs hide, and
 	// tombstones that hide nothing any more.
@@ -45,6 +49,9 @@ func (r run) replace(within keys.Interval, others []*window) run {
 		windows = append(appendClipped(windows, rest[0], keys.Interval{Start: within.End}), rest[1:]...)
 	}
 	r.windows = windows
+	if len(others) > 0 {
+		r.filter = sstable.Filter{}
+	}
 	return r
 }
 

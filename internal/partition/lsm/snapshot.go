@@ -56,7 +56,13 @@ func (s *Snapshot) Get(key []byte) (value []byte, found bool, err error) {
 			return value, value != nil, nil
 		}
 	}
+	for i := range s.view.runs {
+		s.view.runs[i].filter.Fetch(hash)
+	}
 	for _, r := range s.view.runs {
+		if !r.filter.Admits(hash) {
+			continue
+		}
 		if w := r.windowAt(key); w != nil {
 			if value, found, err := w.table.Get(s.ctx, key, hash); found || err != nil {
 				if w.outside.isPointer(value) {
@@ -95,6 +101,7 @@ func (s *Snapshot) iterate(within keys.Interval, access sstable.Access) *Iterato
 	it.bounds = append(append(it.bounds, within.Start...), within.End...)
 	within = keys.Interval{Start: it.bounds[:len(within.Start)], End: it.bounds[len(within.Start):]}
 	it.snapshot, it.within, it.target, it.mustSeek = *s, within, within.Start, true
+	it.merger.atOnce = s.tree.values.atOnce
 	s.lastIterator = it
 	if !within.Empty() {
 		it.discarded = maskFor(s.view.buffers, s.seq, within)

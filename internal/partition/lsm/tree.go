@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"strake/internal/base"
 	"strake/internal/partition/keys"
@@ -54,6 +55,8 @@ type Config struct {
 
 	// These are optional. A Sweep yields as a compaction does.
 	FlushYield, CompactionYield Yield
+	// FilterTimeout, if set, is how long a flush may wait for older runs' filters, and as long again for each 4 MiB of its rows.
+	FilterTimeout time.Duration
 	// LeavesInLog, if set, is asked at each flush. If it says so, the values that MaySeparate accepts may stay in Log.
 	// MaySeparate must refuse nil.
 	LeavesInLog func() bool
@@ -77,6 +80,7 @@ type Tree struct {
 	maySeparate                      func(value []byte) bool
 	policy                           policy
 	flushYield, compactionYield      Yield
+	filterTimeout                    time.Duration
 	hurried                          func() bool
 	aroundInstall                    func(install func())
 
@@ -107,6 +111,7 @@ func Open(config Config, manifests ...[]byte) (*Tree, error) {
 		policy:          defaultPolicy,
 		flushYield:      config.FlushYield,
 		compactionYield: config.CompactionYield,
+		filterTimeout:   config.FilterTimeout,
 		hurried:         config.Hurried,
 		aroundInstall:   config.InstallFlush,
 	}

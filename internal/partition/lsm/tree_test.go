@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"strake/internal/partition/keys"
 )
@@ -188,6 +192,70 @@ func TestColdReadsCostAboutOneStoreRead(t *testing.T) {
 		if reads := float64(f.store.reads-before) / trials; reads > tc.maxReads {
 			t.Errorf("%s: %.3f reads each, want at most %v", name, reads, tc.maxReads)
 		}
+	}
+}
+
+func TestAColdScanWaitsForTwoReadsHoweverManyRunsItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rows, runs, read = 8000, 8, time.Millisecond
+		f := newFixture(t, 0, 2<<20)
+		for run := range runs {
+			for n := run; n < rows; n += runs {
+				f.put(numberedKey(n), noise(500))
+			}
+			f.flushAll()
+		}
+		f = f.reopen(f.store.storedBytes() / 10)
+		f.must(f.Warm(t.Context()))
+		f.count(partitionOf(numberedKey(0)), 20)
+		for n := 0; n < rows/2; n += 5 { // These leave the cache no room, and so it reads no neighbours.
+			f.has(numberedKey(n))
+		}
+		var failing atomic.Int32
+		f.store.before = func(bool) error {
+			if time.Sleep(read); failing.Add(-1) == 0 {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		}
+		began := time.Now()
+		if f.count(partitionOf(numberedKey(rows-1)), 20); time.Since(began) != 2*read {
+			t.Errorf("the scan took %v", time.Since(began))
+		}
+
+		failing.Store(runs / 2)
+		snapshot := f.Latest(t.Context())
+		defer snapshot.Release()
+		if scan := snapshot.Scan(partitionOf(numberedKey(rows * 3 / 4))); scan.Next() || !errors.Is(scan.Err(), io.ErrUnexpectedEOF) {
+			t.Errorf("a scan went on without one of its runs, or failed with %v", scan.Err())
+		}
+	})
+}
+
+func TestFlushesDoNotPileUpBehindAWideMerge(t *testing.T) {
+	f := newFixture(t, 1<<20, 4<<10)
+	flushes := 0
+	flush := func(rows int) {
+		for n := range rows {
+			f.put(numberedKey(n*1000+flushes), noise(200))
+		}
+		flushes++
+		f.flushAll()
+	}
+	for range crowdedRuns - 1 {
+		flush(200)
+	}
+	f.must(f.CompactInSteps(t.Context(), Needed, func(context.Context) error {
+		if flushes < 2*crowdedRuns {
+			flush(1)
+		}
+		if runs := f.Stats().Runs; runs > crowdedRuns+quickMergeRuns/2 {
+			t.Fatalf("after %d flushes there are %d runs", flushes, runs)
+		}
+		return nil
+	}))
+	if got := f.count(keys.Interval{}, 1<<20); flushes < 2*crowdedRuns || got != 199*(crowdedRuns-1)+flushes {
+		t.Errorf("%d flushes have left %d rows", flushes, got)
 	}
 }
 

@@ -121,31 +121,3 @@ func (w *runWriter) noteWritten(id TableID) {
 	defer w.tree.mu.Unlock()
 	w.job.written = append(w.job.written, id)
 }
-
-// prober asks the filters of older runs what a new row would shadow.
-type prober struct {
-	ctx    context.Context
-	runs   []run
-	failed bool // After one error it stops asking: the answers only save space.
-}
-
-// probe returns the newest run that may hold key, and the likely size of the row
-// there. If shadows is false then certainly none does.
-func (p *prober) probe(key []byte) (runIndex int, rowBytes int64, shadows bool) {
-	hash := sstable.Hash(key)
-	for i, r := range p.runs {
-		w := r.windowAt(key)
-		if w == nil {
-			continue
-		}
-		if !p.failed {
-			var err error
-			rowBytes, err = w.table.Probe(p.ctx, key, hash)
-			p.failed = err != nil
-		}
-		if rowBytes > 0 || p.failed {
-			return i, rowBytes, true
-		}
-	}
-	return 0, 0, false
-}

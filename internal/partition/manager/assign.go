@@ -66,7 +66,7 @@ func (m *Manager) launch(run []*entry, successors []stream.Successor, predecesso
 		if predecessor != nil {
 			r.predecessor = predecessor.Assignment()
 		}
-		r.unlisted, r.isHurried, r.queue, r.usual = false, false, balancer.Queue{}, throughput{}
+		r.unlisted, r.isHurried, r.boundFor, r.queue = false, false, nil, balancer.Queue{}
 		request := partition.OpenRequest{
 			Manager: m.term.Epoch(), ProcessIncarnation: r.incarnation, Range: r.Range, SkipGap: r.skipGap, LeastVersion: m.least, Predecessor: predecessor,
 		}

@@ -68,7 +68,7 @@ type cluster struct {
 	capacity     func(server string) (requestsPerSecond float64) // If set, the rest of the demand queues.
 	exhausted    string                                          // The server that has no processor time to spare.
 	stolenFrom   string                                          // The machine that loses half of its time.
-	linkUse      float64                                         // Of every server.
+	carried      int64                                           // By the link of every server, in a second.
 	rowBytes     func(keys.Interval) int64
 	replay       func(openFor time.Duration) (bytes int64) // How far an open has got.
 	logBytes     int64
@@ -353,12 +353,12 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 	go s.sendHeartbeats(ctx, leader)
 	backlog := func() time.Duration { return time.Duration(s.backlog.Load()) }
 	overloaded := func() bool { return backlog() > 0 }
-	linkUse := func() (use float64) {
-		c.with(func() { use = c.linkUse })
-		return use
+	linkTraffic := func() (carried int64) {
+		c.with(func() { carried = c.carried })
+		return carried
 	}
 	go health.NewMonitor(health.Config{
-		Self: s.self, Endpoint: endpoint, Leader: leader, Overloaded: overloaded, Backlog: backlog, Stolen: s.stolen, LinkUse: linkUse,
+		Self: s.self, Endpoint: endpoint, Leader: leader, Overloaded: overloaded, Backlog: backlog, Stolen: s.stolen, LinkTraffic: linkTraffic,
 	}).Run(ctx)
 }
 

@@ -41,6 +41,26 @@ type failoverPolicy struct {
 	lastOutage   time.Time // When ranges last had a reason to be stuck wherever they were.
 	lastFailover time.Time // When a range last left an owner that was down or slow.
 	throttle     failoverThrottle
+	returns      returns
+}
+
+// returns follows the servers that come back after most were down. The first would otherwise be given every range.
+type returns struct {
+	up            int
+	first, latest time.Time
+}
+
+// observe reports whether more are likely to be up in a moment.
+func (r *returns) observe(up, all int, now time.Time) bool {
+	const lull, longest = time.Second, 3 * time.Second
+	if up > r.up {
+		if 2*r.up < all && now.Sub(r.latest) >= lull && !r.latest.IsZero() {
+			r.first = now
+		}
+		r.latest = now
+	}
+	r.up = up
+	return up < all && now.Sub(r.latest) < lull && now.Sub(r.first) < longest
 }
 
 // choose returns the indexes of the ranges that are to be assigned again now, and the reason for each. It
@@ -116,11 +136,13 @@ func (p *failoverPolicy) observe(writable bool, now time.Time) clusterConditions
 			queueing++
 		}
 	}
+	expected := p.servers.where(func(s *server) bool { return !p.servers.hasLeft(s.member.ID) })
 	return clusterConditions{
-		now: now, writable: writable, lastOutage: p.lastOutage,
+		serversAreReturning: p.returns.observe(len(p.servers.where((*server).isUp)), len(expected), now),
+		now:                 now, writable: writable, lastOutage: p.lastOutage,
 		hasFitServer: slices.ContainsFunc(p.servers.all, p.servers.isFit), hasTrustedServer: slices.ContainsFunc(p.servers.all, p.servers.isTrusted),
-		widespread: isWidespread(owners, now, p.lastOutage),
-		manyQueue:  queueing > max(1, len(owners)/3), full: p.servers.detector.Full(),
+		widespread: isWidespread(owners, now, p.lastOutage), heldUp: heldUpMachines(owners, now),
+		manyQueue: queueing > max(1, len(owners)/3), full: p.servers.detector.Full(),
 		severalMachines: slices.ContainsFunc(p.servers.all, func(s *server) bool { return s.machine() != p.servers.all[0].machine() }),
 	}
 }
@@ -157,7 +179,8 @@ func (p *failoverPolicy) holderOf(r *entry, now time.Time) *server {
 	if len(holders) == 0 {
 		return nil
 	}
-	return holders[int(r.ID)%len(holders)]
+	holders = slices.Concat(holders[int(r.ID)%len(holders):], holders) // Equals take turns.
+	return slices.MinFunc(holders, func(a, b *server) int { return p.countHeavyReplays(a, now) - p.countHeavyReplays(b, now) })
 }
 
 // countHeavyReplays counts the ranges with long logs that s is taking over, or stands by for.

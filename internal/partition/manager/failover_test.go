@@ -506,7 +506,7 @@ func TestARangeThatMakesEachOwnerSlowIsNotPassedAround(t *testing.T) {
 	simulate(t, 8, func(c *cluster) {
 		before := c.rangeAt("k")
 		for range 300 {
-			c.slow(c.rangeAt("k").Owner.ID)
+			c.overwhelm(c.rangeAt("k").Owner.ID)
 			time.Sleep(100 * time.Millisecond)
 		}
 		if moves := c.rangeAt("k").Epoch - before.Epoch; moves != 1 {
@@ -578,6 +578,33 @@ func TestRangesDoNotPileOntoTheOnlyServerThatIsNotOnProbation(t *testing.T) {
 		}
 		if owned[owner] > 0 || owned[others[0]] > 3 {
 			c.t.Errorf("the servers have %v", owned)
+		}
+	})
+}
+
+func TestTheFirstServerToReturnFromAnOutageIsNotGivenEveryRange(t *testing.T) {
+	const servers = 8
+	simulate(t, servers, func(c *cluster) {
+		c.must(c.split("", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o", "p"))
+		for i := range 2 * servers {
+			c.must(c.move(string(rune('a'+i)), fmt.Sprint("s", i%servers)))
+		}
+		for i := range servers {
+			c.server(fmt.Sprint("s", i)).kill()
+		}
+		time.Sleep(12 * time.Second)
+		for i := range servers - 1 { // The last never returns.
+			c.startServer(fmt.Sprint("s", i), 0)
+			time.Sleep(200 * time.Millisecond)
+		}
+		if gap := c.gap("p"); gap > 1500*time.Millisecond {
+			t.Errorf("a write waited for %v after the last had started", gap)
+		}
+		c.awaitServing()
+		for _, s := range c.status().Servers {
+			if s.Ranges > 4 {
+				t.Errorf("%s has %d of the 16 ranges", s.Node.ID, s.Ranges)
+			}
 		}
 	})
 }

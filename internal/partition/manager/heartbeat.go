@@ -44,7 +44,8 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 		if r := m.ranges.byID[reported.Assignment.Range]; r != nil && r.Assignment() == reported.Assignment && r.owner == s {
 			r.queue = standingQueue(report.Queues, r.ID)
 			if r.state == partition.Serving {
-				standing, latest, usual = max(standing, r.queue.Standing), latest.plus(throughputOf(reported)), usual.plus(r.usual)
+				standing = max(standing, min(r.queue.Standing, now.Sub(r.since))) // Its requests may have waited for the last owner too.
+				latest, usual = latest.plus(throughputOf(reported)), usual.plus(r.expected(reported, now))
 			}
 			r.observe(reported, now)
 			if reported.Samples != nil && (r.meter.Surging() || r.queue.Standing > 0) {

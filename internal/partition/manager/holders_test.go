@@ -74,3 +74,12 @@ func TestAHolderOnProbationGetsARangeOnlyIfLinksAreNarrow(t *testing.T) {
 		}
 	}
 }
+
+func TestLongLogsWithTheSameHoldersAreReplayedSideBySide(t *testing.T) {
+	now, p := time.Now(), withHolders(2)
+	first, second := p.ranges.all[0], p.ranges.all[1]
+	first.successor = successor{p.holderOf(first, now), first.Assignment(), now.Add(time.Second)}
+	if to := p.holderOf(second, now); to == first.successor.server {
+		t.Errorf("both went to %s", to.member.ID)
+	}
+}

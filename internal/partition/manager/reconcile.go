@@ -19,14 +19,14 @@ func (m *Manager) reconcile(now time.Time) {
 		return
 	}
 	indexes, reasons := m.failover.choose(conditions)
-	if len(indexes) > 0 && m.awaitsServers(conditions) {
+	if len(indexes) > 0 && (conditions.serversAreReturning || m.awaitsServers(conditions)) {
 		indexes, reasons = m.failover.needingNoOtherServer(indexes, reasons, conditions)
 	}
 	if len(indexes) > 0 {
 		m.failOver(indexes, reasons, now)
 	}
 	m.moveFromSlowOwners(conditions)
-	m.nameSuccessors(now)
+	m.nameSuccessors(conditions)
 	if len(m.settings.Drains) > 0 {
 		m.evacuate(now)
 	}

@@ -18,9 +18,6 @@ const (
 	// A link carries a third as much in writes as in reads, so only a deeper fall than that tells one server from another.
 	collapsedBelow = 0.3
 
-	// A server that serves more than this part of what it is offered keeps no request for 10 s within a first rest.
-	laggingBelow = 0.8
-
 	// A report's rates cover a second, so a fall shows only after that. Later on, the usual throughput is no longer
 	// one that was carried without a queue.
 	fallShowsFrom, fallShowsUntil = time.Second, 3 * time.Second
@@ -59,6 +56,14 @@ func (t throughput) isBelow(fraction float64, of throughput) bool {
 	return t.load < fraction*of.load && t.bytes <= fraction*of.bytes
 }
 
+// expected is what a range's report is to be compared with. Until it has warmed up, it can show a rise but no fall.
+func (r *entry) expected(report partition.RangeReport, now time.Time) throughput {
+	if now.Sub(r.since) < warmUp {
+		return throughput{min(r.usual.load, report.Load), min(r.usual.bytes, report.BytesPerSecond)}
+	}
+	return r.usual
+}
+
 // standingQueue returns a range's queue among those of a heartbeat, or none if that does not stand.
 func standingQueue(queues []partition.RangeQueue, id partition.RangeID) balancer.Queue {
 	for _, q := range queues {
@@ -71,14 +76,16 @@ func standingQueue(queues []partition.RangeQueue, id partition.RangeID) balancer
 
 // saturation is what a server's queues have lately shown.
 type saturation struct {
-	served   throughput // While one last stood.
-	queuedAt time.Time  // When one last stood.
-	risenAt  time.Time  // When one last stood though it served more than usual.
-	fallenAt time.Time  // When one last stood because it served less than usual.
+	served   throughput    // While one last stood.
+	standing time.Duration // The age of the oldest, as last reported.
+	queuedAt time.Time     // When one last stood.
+	risenAt  time.Time     // When one last stood though it served more than usual.
+	fallenAt time.Time     // When one last stood because it served less than usual.
 }
 
 // observe takes the age of a server's oldest queue, and the throughput of all its ranges.
 func (s *saturation) observe(standing time.Duration, latest, usual throughput, now time.Time) {
+	s.standing = standing
 	if standing == 0 {
 		return
 	}

@@ -220,3 +220,33 @@ func TestASplitWhoseOwnerSaturatesMeanwhileGivesEachPartAServer(t *testing.T) {
 		}
 	})
 }
+
+func TestALongLogIsReplayedElsewhereBeforeItsOwnerIsFoundSlow(t *testing.T) {
+	withQueues(t, 8, func(c *cluster) {
+		c.with(func() { c.logBytes = 8 << 20 })
+		before := c.rangeAt("k")
+		c.with(func() {
+			c.capacity = func(id string) float64 {
+				if id == before.Owner.ID {
+					return capacity / 20
+				}
+				return capacity
+			}
+		})
+		var heir string
+		c.eventually(750*time.Millisecond, "another server stands by", func() bool {
+			c.with(func() {
+				for id, s := range c.servers {
+					if len(s.stoodBy) > 0 {
+						heir = id
+					}
+				}
+			})
+			return heir != ""
+		})
+		c.awaitDeparture(time.Second, before)
+		if owner := c.rangeAt("k").Owner.ID; owner != heir {
+			c.t.Errorf("%s stood by, and the range went to %s", heir, owner)
+		}
+	})
+}

@@ -60,7 +60,7 @@ func (t *serverTable) review(s *server) {
 	status, wasDown, wasFailSlow := t.detector.StatusOn(s.member), s.isDown(), s.health == health.FailSlow
 	s.presence, s.health = t.liveness.State(s.member.ID), status.State
 	s.overdue, s.partiallyPartitioned, s.strain, s.stolen = status.Overdue, status.PartiallyPartitioned, status.Strain, status.Stolen
-	s.linkUse = status.LinkUse
+	s.linkIsFull = status.LinkIsFull
 	event := partition.Event{Server: s.member.ID, Reason: status.Seen}
 	switch status.StateForData() {
 	case health.Unreachable:

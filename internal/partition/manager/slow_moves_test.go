@@ -29,7 +29,7 @@ func TestTheRestBetweenMovesForSlownessIsBounded(t *testing.T) {
 		"after one, of a long log": {1, heavyLogBytes, 2 * time.Minute},
 		"after six, of a long log": {6, heavyLogBytes, 16 * time.Minute},
 	} {
-		h := slowMoves{count: tc.moves, at: time.Unix(0, 0), from: new(server)}
+		h := slowMoves{count: tc.moves, at: time.Unix(0, 0)}
 		if end := h.at.Add(tc.rest); h.allowAnother(tc.logBytes, end.Add(-time.Second)) || !h.allowAnother(tc.logBytes, end) {
 			t.Errorf("%s: the rest is not %v", name, tc.rest)
 		}

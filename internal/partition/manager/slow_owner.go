@@ -22,11 +22,14 @@ const (
 	// splitTimeout is how long a saturated server may be fail-slow while its load is being spread.
 	splitTimeout = 5500 * time.Millisecond
 
-	// A range with fewer requests a second than this may stay on a strained machine.
+	// A range that serves fewer requests a second than this, and has no queue, may stay on a strained machine.
 	busyRequests = 5
 
 	// A range that has been moved for slowness may be the cause of it, so it rests before the next such move.
 	firstRest, maxRest = 30 * time.Second, 16 * time.Minute
+
+	// It need not rest while its owners' links and processors have room, until it has moved so often.
+	maxMovesWithoutRest = 4
 
 	// Each move begins the flush of a long log again, so that gets time to end.
 	heavyLogRest = 2 * time.Minute
@@ -36,52 +39,46 @@ const (
 type slowMoves struct {
 	count int // Of those that have followed each other closely.
 	at    time.Time
-	from  *server
-	early bool // The last was made during a rest.
 }
 
 func (h slowMoves) rest() time.Duration {
 	return retry.Backoff{First: firstRest, Limit: maxRest}.Pause(h.count - 1)
 }
 
-// allowAnother reports whether the range has rested. It need not if the server that it left has stayed slow without it.
+// allowAnother reports whether the range has rested.
 func (h slowMoves) allowAnother(logBytes int64, now time.Time) bool {
 	rested := now.Sub(h.at)
-	if h.count == 0 || rested >= h.rest() && (logBytes < heavyLogBytes || rested >= heavyLogRest) {
-		return true
-	}
-	return h.from.health == health.FailSlow && !h.from.failSlowSince.After(h.at) && rested >= saturationMemory
+	return h.count == 0 || rested >= h.rest() && (logBytes < heavyLogBytes || rested >= heavyLogRest)
 }
 
-func (h slowMoves) plus(from *server, now time.Time) slowMoves {
+func (h slowMoves) plus(now time.Time) slowMoves {
 	if h.count > 0 && now.Sub(h.at) >= 2*h.rest() {
 		h.count = 0
 	}
-	return slowMoves{count: h.count + 1, at: now, from: from}
+	return slowMoves{count: h.count + 1, at: now}
 }
 
 // leavesStrain reports whether the range is to leave a strained machine. Unless the host is the proven cause, the range may be,
 // so it then rests as after any slow owner, and has time for a split. A node that is fail-slow itself goes by isSlow.
 func (r *entry) leavesStrain(now time.Time) bool {
-	if r.owner.strain == health.Unstrained || max(r.report.RequestsPerSecond, r.meter.Demand().Requests) < busyRequests {
+	isBusy := max(r.report.RequestsPerSecond, r.meter.Demand().Requests) >= busyRequests || r.queue.Standing >= fallShowsFrom
+	if r.owner.strain == health.Unstrained || !isBusy {
 		return false
 	}
 	return r.owner.strain == health.Starved || r.owner.health != health.FailSlow && r.hasRested(now) && !r.owner.saturation.hasRisen(now)
 }
 
-// hasFaultyOwner reports whether the owner is fail-slow though its link and its processors have room, so that the range need not rest.
-// A link may carry less than its stated rate. So no range moves for this again and again.
-func (r *entry) hasFaultyOwner(now time.Time) bool {
-	const maxMoves = 4
+// needsNoRest reports whether the owner's link and processors have room, so that the range is unlikely to be what slows it.
+func (r *entry) needsNoRest(now time.Time) bool {
 	s := r.owner
-	hasRoom := s.linkUse.HasRoom() && now.Sub(s.exhaustedAt) >= saturationMemory
-	return s.health == health.FailSlow && hasRoom && r.slowMoves.count < maxMoves
+	return !s.linkIsFull && now.Sub(s.exhaustedAt) >= saturationMemory && r.slowMoves.count < maxMovesWithoutRest
 }
 
 // isSlow reports whether a server is to give up its ranges, though it runs.
 func (s *server) isSlow(c clusterConditions) bool {
 	if s.health != health.FailSlow {
-		return s.saturation.hasFallen(c.now) && !c.manyQueue && c.severalMachines && !s.linkUse.IsFull()
+		hasFallen := s.saturation.hasFallen(c.now) || c.heldUp[s.machine()] && s.saturation.standing > 0
+		return hasFallen && !c.manyQueue && c.severalMachines && !s.linkIsFull
 	}
 	slowFor := c.now.Sub(s.failSlowSince)
 	if c.full && s.load >= busyLoad { // Any other server would probably be as slow.
@@ -90,29 +87,31 @@ func (s *server) isSlow(c clusterConditions) bool {
 	return !s.saturation.hasRisen(c.now) || slowFor >= splitTimeout
 }
 
-// hasCollapsed reports whether the range's requests queue at a fail-slow owner that serves far less than a server has lately
-// served of it, or cannot keep up with its usual load. Too much load would not do that, so neither a rest nor a rise in its load keeps the range there.
-func (r *entry) hasCollapsed(c clusterConditions) bool {
-	if r.owner.health != health.FailSlow || c.manyQueue || c.full || r.slowMoves.early && r.report.LogBytes >= heavyLogBytes {
-		return false
+// heldUpMachines finds those at which several nodes have queues, though none is asked for more than usual. Their
+// ranges need not wait for their rates to show a fall, which takes a second and a loss of over half.
+func heldUpMachines(owners map[*server]bool, now time.Time) map[string]bool {
+	const least = fallShowsFrom / 2
+	queues, hasRisen, heldUp := map[string]int{}, map[string]bool{}, map[string]bool{}
+	for s := range owners {
+		if machine := s.machine(); s.saturation.standing >= least && s.saturation.isQueueing(now) || s.saturation.hasRisen(now) {
+			queues[machine]++
+			hasRisen[machine] = hasRisen[machine] || s.saturation.hasRisen(now)
+			heldUp[machine] = queues[machine] > 1 && !hasRisen[machine]
+		}
 	}
-	return min(r.queue.Standing, c.now.Sub(r.since)-warmUp) >= fallShowsFrom && (r.owner.saturation.served.isBelow(collapsedBelow, r.best) || r.lagsUnderUsualLoad())
+	return heldUp
 }
 
-// lagsUnderUsualLoad reports whether the range's backlog grows, though a server has lately kept up with as much as is offered.
-// Dearer requests would look the same, so that does not cut two rests short in a row.
-func (r *entry) lagsUnderUsualLoad() bool {
-	part := r.queue.Served / r.queue.Offered
-	return !r.slowMoves.early && part < laggingBelow && r.owner.saturation.served.isBelow(min(laggingBelow, risenAbove*part), r.carried)
+// hasCollapsed reports whether the range's requests queue at an owner that serves far less than
+// a server has lately served of it. Too much load would not do that, so a rise in its load does not keep the range there.
+func (r *entry) hasCollapsed(now time.Time) bool {
+	return min(r.queue.Standing, now.Sub(r.since)-warmUp) >= fallShowsFrom && r.owner.saturation.served.isBelow(collapsedBelow, r.best)
 }
 
 // mayFinishSplit reports whether a slow owner gets more time for a split, since the surge would make the next owner as slow.
 // An owner holds writes back while it flushes, which can look like a collapse. So that ends only a split during a rest, and only once.
 func (r *entry) mayFinishSplit(c clusterConditions) bool {
-	if c.now.Sub(r.surgeSplitAt) >= splitTimeout {
-		return false
-	}
-	return !r.hasCollapsed(c) || r.slowMoves.early || r.hasRested(c.now)
+	return c.now.Sub(r.surgeSplitAt) < splitTimeout && (!r.hasCollapsed(c.now) || r.slowMoves.count > 1 || r.hasRested(c.now))
 }
 
 func (r *entry) hasRested(now time.Time) bool {
@@ -135,15 +134,16 @@ func (p *failoverPolicy) chooseMoves(c clusterConditions) (slow, unrelieved []in
 		if r.state != partition.Serving || r.diagnose(c) != healthy || r.mayHaveSlowedOwnerByOpening(c.now) {
 			continue
 		}
-		rested := r.hasRested(c.now)
-		switch leaves := (rested || r.hasFaultyOwner(c.now)) && r.owner.isSlow(c) || r.hasCollapsed(c) || c.hasTrustedServer && r.leavesStrain(c.now); {
+		rested, needsNoRest := r.hasRested(c.now), r.needsNoRest(c.now)
+		faulty := needsNoRest && r.owner.health == health.FailSlow
+		switch leaves := (rested || needsNoRest) && r.owner.isSlow(c) || faulty && r.hasCollapsed(c.now) || c.hasTrustedServer && r.leavesStrain(c.now); {
 		case leaves && r.busy():
 			if !r.isHurried && !r.mayFinishSplit(c) {
 				r.interrupt(errors.New(reasonSlow))
 			}
 		case leaves:
 			slow = append(slow, i)
-		case rested && r.settled() && r.queue.Standing >= fallShowsFrom && !r.owner.linkUse.IsFull(): // Another link would be as full.
+		case rested && r.settled() && r.queue.Standing >= fallShowsFrom && !r.owner.linkIsFull: // Another link would be as full.
 			unrelieved = append(unrelieved, i)
 		}
 	}
@@ -179,13 +179,14 @@ func (m *Manager) moveFromSlowOwners(c clusterConditions) {
 				m.Health.Blame(r.owner.member.Addr, "requests queued at it, and it served far fewer than it had")
 			}
 			r.owner.relieved++
-			m.hurry(r, cmp.Or(m.failover.holderOf(r, c.now), candidates[chosen]), reason, c.now)
+			m.hurry(r, cmp.Or(r.successorAmong(candidates, c.now), m.failover.holderOf(r, c.now), candidates[chosen]), reason, c.now)
 		}
 	}
 	if len(unrelieved) > 0 {
 		servers, snapshot := m.placement.view(m.ranges.countByOwner(), c.now)
 		for i, to := range balancer.Vacancies(snapshot, unrelieved) {
-			m.hurry(m.ranges.all[i], servers[to], "requests queue at its server, and another may do better", c.now)
+			r := m.ranges.all[i]
+			m.hurry(r, cmp.Or(r.successorAmong(m.servers.soundCandidates(c), c.now), servers[to]), "requests queue at its server, and another may do better", c.now)
 		}
 	}
 }
@@ -212,13 +213,11 @@ func (r *entry) servesWhileLeaving(now time.Time) bool {
 
 // hurry moves a range with no flush, and by a deadline.
 func (m *Manager) hurry(r *entry, to *server, reason string, now time.Time) {
+	m.Log.Info("a range is leaving a slow owner", "range", r.ID, "from", r.owner.member.ID, "to", to.member.ID, "held_for", now.Sub(r.since),
+		"requests_per_second", int(r.report.RequestsPerSecond), "recent_peak", int(r.meter.RecentPeak()), "queued_for", r.queue.Standing, "log_bytes", r.report.LogBytes)
 	r.isHurried = true
 	if r.owner.strain != health.Starved { // The range may be the cause.
-		rested := r.hasRested(now)
-		r.slowMoves = r.slowMoves.plus(r.owner, now)
-		if !rested { // It cannot go round, since it must be served well again before it cuts another rest short.
-			r.slowMoves.early, r.best = true, throughput{}
-		}
+		r.slowMoves = r.slowMoves.plus(now)
 	}
 	m.streams.Avoid(r.owner.member.ID)
 	serves := r.servesWhileLeaving(now)

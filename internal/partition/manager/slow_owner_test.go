@@ -1,13 +1,11 @@
 package manager_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
-	"strake/test/known"
 )
 
 // slowOwnerRelief is how soon a range must leave an owner that has turned slow.
@@ -83,13 +81,19 @@ func (c *cluster) delayStep(step string, by time.Duration) {
 	})
 }
 
+// overwhelm makes a server slow as its own load would, by taking all its processors.
+func (c *cluster) overwhelm(id string) {
+	c.slow(id)
+	c.with(func() { c.exhausted = id })
+}
+
 func TestARangeThatMakesEveryOwnerSlowMovesEverMoreSeldom(t *testing.T) {
 	simulate(t, 5, func(c *cluster) {
 		time.Sleep(5 * time.Second)
 		before, began := c.rangeAt("k"), time.Now()
 		for _, want := range []struct{ seconds, moves int }{{4, 1}, {30, 1}, {35, 2}, {90, 2}, {96, 3}} {
 			for ; time.Since(began) < time.Duration(want.seconds)*time.Second; time.Sleep(250 * time.Millisecond) {
-				c.slow(c.rangeAt("k").Owner.ID)
+				c.overwhelm(c.rangeAt("k").Owner.ID)
 			}
 			if moves := int(c.rangeAt("k").Epoch - before.Epoch); moves != want.moves || c.count(partition.EventFailover) > 0 {
 				c.t.Fatalf("in %d s it moved %d times, want %d and no failover", want.seconds, moves, want.moves)
@@ -173,18 +177,9 @@ func TestARangeThatHasJustMovedLeavesAnyFaultyOwner(t *testing.T) {
 					c.with(func() { c.capacity = func(string) float64 { return capacity / 50 } }) // The next one never serves it well.
 					c.awaitDeparture(8*time.Second, before)
 				}
-				last, began := c.rangeAt("k"), time.Now()
+				last := c.rangeAt("k")
 				c.weaken(last.Owner.ID, tc.lastCapacity)
-				c.awaitDeparture(2*time.Minute, last) // The known issue admits no more.
-				var symptom error
-				if stayed := time.Since(began); stayed > 8*time.Second {
-					symptom = fmt.Errorf("the range stayed for %v", stayed)
-				}
-				if tc.earlierOwners > 1 {
-					known.Bug(c.t, "excused-owner", symptom)
-				} else if symptom != nil {
-					c.t.Error(symptom)
-				}
+				c.awaitDeparture(8*time.Second, last)
 			})
 		})
 	}
@@ -206,13 +201,13 @@ func TestAPartLeavesAFaultyOwnerJustAfterItsSplit(t *testing.T) {
 	}
 }
 
-func TestARangeThatCripplesEveryOwnerCutsOnlyOneRestShort(t *testing.T) {
+func TestARangeThatCripplesEveryOwnerDoesNotGoRound(t *testing.T) {
 	withQueues(t, 8, func(c *cluster) {
 		c.offer(capacity/4, "k", 1)
 		c.with(func() { c.capacity = func(string) float64 { return capacity / 50 } })
 		before := c.rangeAt("k")
 		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(250 * time.Millisecond) {
-			c.slow(c.rangeAt("k").Owner.ID)
+			c.overwhelm(c.rangeAt("k").Owner.ID)
 		}
 		if moves := c.rangeAt("k").Epoch - before.Epoch; moves > 2 {
 			c.t.Errorf("it moved %d times in a minute", moves)

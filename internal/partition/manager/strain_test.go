@@ -1,6 +1,7 @@
 package manager_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -103,5 +104,37 @@ func TestARangeThatQueuesUnderALoadThatOthersCarryIsMovedAndNotSplit(t *testing.
 		if time.Sleep(time.Minute); c.changes() != 3 || c.count(partition.EventMove) != 2 {
 			c.t.Errorf("want one more move: %+v", c.status().Events)
 		}
+	})
+}
+
+// Its host reports no theft, and its nodes still serve over half of what they did.
+func TestRangesSoonLeaveAMachineAtWhichSeveralNodesHaveQueues(t *testing.T) {
+	onMachines(t, func(c *cluster) {
+		c.with(func() { c.capacity = func(string) float64 { return capacity } })
+		c.must(c.move("l", "n2"))
+		time.Sleep(30 * time.Second)
+		capacities := map[string]float64{}
+		for _, r := range c.status().Ranges {
+			if health.MachineOf(r.Owner.Addr) == "m0" {
+				capacities[r.Owner.ID] += 0.7 * r.RequestsPerSecond
+			}
+		}
+		c.with(func() { c.capacity = func(id string) float64 { return cmp.Or(capacities[id], capacity) } })
+		c.eventually(time.Second, "its busy ranges have left", func() bool { return !c.hasBusyRanges("m0") })
+	})
+}
+
+// A crowd of uploads is few requests a second, and fewer the slower its owner is.
+func TestARangeThatServesLittleLeavesAStarvedMachineIfItsRequestsQueue(t *testing.T) {
+	onMachines(t, func(c *cluster) {
+		c.with(func() {
+			c.demand = func(keys.Interval) (float64, [][]byte) { return 1, nil }
+		})
+		time.Sleep(time.Minute)
+		c.with(func() { c.capacity = func(string) float64 { return 0.5 } }) // Every range tries another server, and then rests.
+		time.Sleep(10 * time.Second)
+		victim := c.rangeAt("k").Owner
+		c.with(func() { c.stolenFrom = health.MachineOf(victim.Addr) })
+		c.eventually(3*time.Second, "the range has left", func() bool { return c.rangeAt("k").Owner != victim })
 	})
 }

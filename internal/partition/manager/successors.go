@@ -28,19 +28,23 @@ func (r *entry) successorAmong(candidates []*server, now time.Time) *server {
 	return nil
 }
 
-// nameSuccessors has other servers replay the logs of those that are overdue, in the time that it takes to
-// be sure that they have stopped. Nothing is recorded and nobody is disturbed, so a false alarm costs only that work.
-func (m *Manager) nameSuccessors(now time.Time) {
+// nameSuccessors has other servers replay the logs of those that are overdue or held up, in the time that it takes to
+// be sure that they have stopped or are slow. Nothing is recorded and nobody is disturbed, so a false alarm costs only that work.
+func (m *Manager) nameSuccessors(c clusterConditions) {
 	var threatened []int
+	now, ailing := c.now, map[string]bool{}
 	for i, r := range m.ranges.all {
-		if r.owner != nil && r.owner.overdue && !r.owner.isDown() && !r.busy() && !now.Before(r.successor.until) {
-			threatened = append(threatened, i)
+		if r.owner == nil || r.owner.isDown() || r.busy() || r.hasSuccessor(now) {
+			continue
+		}
+		if isHeldUp := r.mayLeaveForItsQueue(c); isHeldUp || r.owner.overdue {
+			threatened, ailing[r.owner.machine()] = append(threatened, i), isHeldUp
 		}
 	}
 	if len(threatened) == 0 {
 		return
 	}
-	candidates := slices.DeleteFunc(m.servers.candidates(), func(s *server) bool { return s.overdue })
+	candidates := slices.DeleteFunc(m.servers.candidates(), func(s *server) bool { return s.overdue || ailing[s.machine()] })
 	if len(candidates) == 0 {
 		return
 	}
@@ -48,6 +52,13 @@ func (m *Manager) nameSuccessors(now time.Time) {
 		r := m.ranges.all[threatened[i]]
 		m.askToStandBy(r, cmp.Or(m.failover.holderOf(r, now), candidates[chosen]), now)
 	}
+}
+
+// mayLeaveForItsQueue reports whether the range has a long log, and a queue that no rise in its load explains.
+func (r *entry) mayLeaveForItsQueue(c clusterConditions) bool {
+	isLong := min(r.queue.Standing, c.now.Sub(r.since)) >= fallShowsFrom/4 && r.report.LogBytes >= quickReplayBytes
+	mayLeave := r.hasRested(c.now) || r.needsNoRest(c.now)
+	return isLong && c.severalMachines && !c.manyQueue && !r.owner.linkIsFull && !r.owner.saturation.hasRisen(c.now) && mayLeave
 }
 
 // askToStandBy returns a channel that tells whether the server has replayed the log.

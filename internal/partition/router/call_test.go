@@ -17,10 +17,10 @@ import (
 
 type stayingContext struct {
 	context.Context
-	stay loop.Stay
+	loopHandle loop.Handle
 }
 
-func (c stayingContext) Stay() loop.Stay { return c.stay }
+func (c stayingContext) LoopHandle() loop.Handle { return c.loopHandle }
 
 func TestAConnectionIsNotWokenAfterItsRequestHasBeenAnswered(t *testing.T) {
 	for _, front := range []string{"apart", "owner", "b"} {
@@ -28,12 +28,12 @@ func TestAConnectionIsNotWokenAfterItsRequestHasBeenAnswered(t *testing.T) {
 			s := newStampedRange(t, front, false)
 			var connection loop.Coroutine
 			var wakes atomic.Int64
-			connection.Init(loop.New(), loop.Intake, func(stay loop.Stay) {
+			connection.Init(loop.New(), loop.Intake, func(loopHandle loop.Handle) {
 				if wakes.Add(1) > 1 {
 					return
 				}
-				if answer, err := s.Execute(stayingContext{t.Context(), stay}, read, partition.Request{}); string(answer) != "by stamps" || !stay.OnLoop() {
-					t.Errorf("on %s it got %q, %v; it is on its loop: %t", front, answer, err, stay.OnLoop())
+				if answer, err := s.Execute(stayingContext{t.Context(), loopHandle}, read, partition.Request{}); string(answer) != "by stamps" || !loopHandle.OnLoop() {
+					t.Errorf("on %s it got %q, %v; it is on its loop: %t", front, answer, err, loopHandle.OnLoop())
 				}
 			})
 			connection.Wake()
@@ -97,10 +97,10 @@ func TestARequestEndsInTimeThoughItsLoopsReadingOfTheTimeIsOld(t *testing.T) {
 		for range 1000 { // Most find no room in the window, and wait for their turns.
 			var once sync.Once
 			connection := new(loop.Coroutine)
-			connection.Init(loops, loop.Intake, func(stay loop.Stay) {
+			connection.Init(loops, loop.Intake, func(loopHandle loop.Handle) {
 				once.Do(func() {
 					defer waiting.Add(-1)
-					_, _ = r.Execute(stayingContext{ctx, stay}, read, partition.Request{})
+					_, _ = r.Execute(stayingContext{ctx, loopHandle}, read, partition.Request{})
 				})
 			})
 			connection.Task.Init(loops, loop.Intake, loop.Func(func(now time.Time) { connection.Run(now.Add(-time.Microsecond)) }))

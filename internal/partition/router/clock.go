@@ -47,7 +47,7 @@ func (r *Router) readClock(e *execution) (*reading, error) {
 		}
 		return latest, nil
 	}
-	e.stay.Leave()
+	e.loopHandle.Leave()
 	defer e.readTime()
 	defer r.probeLinkIfSlow(l).Stop()
 	fetch, err := r.refreshClock(l), errTimedOut

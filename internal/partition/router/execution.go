@@ -20,11 +20,11 @@ var errAbandoned = rpc.Errorf(rpc.Expired, "the client has hung up, or its reque
 
 // execution is one call of Execute, or the inquiry about one of its attempts.
 type execution struct {
-	ctx      context.Context
-	stay     loop.Stay
-	command  *partition.Command
-	envelope partition.Envelope // It has the request, and the rest is of the latest attempt.
-	caller   partition.Caller   // Nil for a read, and for a write that no client is waiting for.
+	ctx        context.Context
+	loopHandle loop.Handle
+	command    *partition.Command
+	envelope   partition.Envelope // It has the request, and the rest is of the latest attempt.
+	caller     partition.Caller   // Nil for a read, and for a write that no client is waiting for.
 
 	route   *route // Of the latest attempt.
 	place   place
@@ -48,7 +48,7 @@ type execution struct {
 // begin completes an execution that has its context, its command and its request.
 func (r *Router) begin(e *execution) {
 	ctx := e.ctx
-	e.stay, e.started, e.envelope.Op = loop.StayOf(ctx), r.started, e.command.Op
+	e.loopHandle, e.started, e.envelope.Op = loop.HandleOf(ctx), r.started, e.command.Op
 	e.readTime()
 	e.began = e.now
 	e.watch.Start(trace.Client, e.uptime)
@@ -64,7 +64,7 @@ func (r *Router) begin(e *execution) {
 }
 
 // readTime follows each wait. On a loop it reads no clock.
-func (e *execution) readTime() { e.setTime(e.stay.Now()) }
+func (e *execution) readTime() { e.setTime(e.loopHandle.Now()) }
 
 func (e *execution) setTime(now time.Time) { e.now, e.uptime = now, now.Sub(e.started) }
 

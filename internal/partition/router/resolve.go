@@ -43,7 +43,7 @@ func (d *inDoubt) giveUpAt(err error, limit time.Time) time.Time {
 // key now. Failing that, it returns only once the attempt can no longer take a place in a log, since
 // the client will take the failure as leave to write again.
 func (r *Router) settle(e *execution, d inDoubt) outcome {
-	e.stay.Leave()
+	e.loopHandle.Leave()
 	e.doubted = true
 	r.doubted.Add(1)
 	ctx, stop := context.WithCancel(e.ctx)

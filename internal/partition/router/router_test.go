@@ -95,7 +95,7 @@ func TestOutcomesAreTheSameFromALoop(t *testing.T) {
 		looptest.Call(ctx, loop.New(), func(ctx context.Context) {
 			began := time.Now()
 			send(ctx)
-			if stayed := loop.StayOf(ctx).OnLoop(); stayed && time.Since(began) > 100*time.Millisecond {
+			if stayed := loop.HandleOf(ctx).OnLoop(); stayed && time.Since(began) > 100*time.Millisecond {
 				t.Errorf("a request is still on the loops after %v", time.Since(began))
 			}
 		})

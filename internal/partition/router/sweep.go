@@ -18,9 +18,9 @@ type sweep struct {
 
 // sleeper is a request that may be waiting. The zero value is none.
 type sleeper struct {
-	until time.Duration
-	stay  loop.Stay
-	woken wait.Signal
+	until      time.Duration
+	loopHandle loop.Handle
+	woken      wait.Signal
 }
 
 // watch has the request woken when its briefWait is over, or when its route ends.
@@ -31,7 +31,7 @@ func (s *sweep) watch(e *execution, c *call) {
 	} else {
 		s.slots = append(s.slots, sleeper{})
 	}
-	s.slots[slot] = sleeper{e.uptime + briefWait, c.stay, c.woken}
+	s.slots[slot] = sleeper{e.uptime + briefWait, c.loopHandle, c.woken}
 	e.place.slot, e.place.watched = slot, true
 	s.task.WakeBy(e.now.Add(briefWait))
 }
@@ -58,7 +58,7 @@ func (s *sweep) wakeThrough(uptime time.Duration) {
 		case sleeper.until == 0:
 		case sleeper.until <= uptime:
 			sleeper.until = 0
-			sleeper.stay.Resume()
+			sleeper.loopHandle.Resume()
 			sleeper.woken.Notify()
 		case next == 0 || sleeper.until < next:
 			next = sleeper.until

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"golang.org/x/sys/cpu"
 
+	"strake/internal/flatmap"
 	"strake/internal/wait"
 )
 
@@ -15,8 +16,8 @@ const lineCount = 64
 // A line hides no backlog from admission. Each ticket is in a runner that the loops have queued, or waits for the turn of its own flow.
 type line struct {
 	mu    wait.SpinMutex
-	open  *runner         // It has been woken, has not started, and has room.
-	lanes map[uint64]lane // A flow is here while a runner has its turn.
+	open  *runner           // It has been woken, has not started, and has room.
+	lanes flatmap.Map[lane] // A flow is here while a runner has its turn.
 	_     cpu.CacheLinePad
 }
 
@@ -66,31 +67,27 @@ func (l *line) close(r *runner) {
 
 // takeTurnLocked reports whether the ticket's turn has come. If not, passTurn will return it.
 func (l *line) takeTurnLocked(t *Ticket) bool {
-	waiting, busy := l.lanes[t.work.Flow]
+	waiting, wasFree := l.lanes.Add(t.work.Flow)
 	switch {
-	case l.lanes == nil:
-		l.lanes = map[uint64]lane{}
-	case !busy:
+	case wasFree:
 	case waiting.first == nil:
 		waiting.first, waiting.last = t, t
 	default:
 		waiting.last.behind, waiting.last = t, t
 	}
-	l.lanes[t.work.Flow] = waiting
-	return !busy
+	return wasFree
 }
 
 // passTurn ends a flow's turn, and returns whose is next, if anybody's is.
 func (l *line) passTurn(flow uint64) *Ticket {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	waiting := l.lanes[flow]
+	waiting := l.lanes.Find(flow)
 	t := waiting.first
 	if t == nil {
-		delete(l.lanes, flow)
+		l.lanes.Delete(flow)
 		return nil
 	}
 	waiting.first, t.behind = t.behind, nil
-	l.lanes[flow] = waiting
 	return t
 }

@@ -40,7 +40,7 @@ func TestTasksTakeTurnsInOrderAndOneThatDetachesHoldsUpNone(t *testing.T) {
 
 func lanesOf(s *Scheduler) (lanes int) {
 	for i := range s.lines {
-		lanes += len(s.lines[i].lanes)
+		lanes += s.lines[i].lanes.Len()
 	}
 	return lanes
 }

@@ -5,6 +5,7 @@ import (
 
 	"strake/internal/admission"
 	"strake/internal/loop"
+	"strake/internal/prefetch"
 )
 
 const (
@@ -17,11 +18,13 @@ const (
 // runner puts one command after another on the loops. It is no part of a ticket, which its task may give up before it returns.
 type runner struct {
 	loop.Task
-	line *line
+	scheduler *Scheduler
+	line      *line
 
 	// A ring. The line's lock guards it until the runner starts.
 	first, count int
 	tickets      [ticketsPerRunner]*Ticket
+	uses         [ticketsPerRunner]Uses // Those of the tickets, which are known without reading them.
 
 	stack admission.Permit // Held once it has detached.
 
@@ -30,7 +33,7 @@ type runner struct {
 }
 
 func (s *Scheduler) newRunner() any {
-	r := new(runner)
+	r := &runner{scheduler: s}
 	r.Init(s.loops, loop.Work, r)
 	return r
 }
@@ -43,7 +46,8 @@ func (r *runner) start() {
 }
 
 func (r *runner) add(t *Ticket) {
-	r.tickets[(r.first+r.count)%ticketsPerRunner] = t
+	at := (r.first + r.count) % ticketsPerRunner
+	r.tickets[at], r.uses[at] = t, t.Uses
 	r.count++
 }
 
@@ -56,7 +60,9 @@ func (r *runner) take() (t *Ticket) {
 // Run implements loop.Runner.
 func (r *runner) Run(time.Time) {
 	r.line.close(r)
-	s := r.tickets[r.first].scheduler
+	for i := range r.count {
+		prefetch.All(r.uses[(r.first+i)%ticketsPerRunner][:])
+	}
 	for turns := 0; r.count > 0 && turns < turnsPerRun; turns++ {
 		r.runTask(r.take())
 		r.passTurn()
@@ -67,7 +73,7 @@ func (r *runner) Run(time.Time) {
 	}
 	r.first = 0
 	r.stack.Release()
-	s.runners.Put(r)
+	r.scheduler.runners.Put(r)
 }
 
 func (r *runner) runTask(t *Ticket) {

@@ -9,6 +9,8 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/guards"
+	"strake/internal/partition/server/records"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wire"
@@ -59,7 +61,7 @@ func TestAReplicaNamesOnlyTheLendersThatFit(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
 		b.must(r.write(func(tx partition.Tx) {
-			tx.RaiseMinVersion(partition.Standing{Term: 1, Role: partition.Primary}.Guard("acct"))
+			tx.RaiseMinVersion(partition.SiteRoles.Guard("acct", partition.SiteRole{Term: 1, Role: partition.Primary}))
 		}))
 		j, _ := newInternalJob()
 		j.r, j.command = r, &partition.Command{Effect: partition.Writes}
@@ -75,7 +77,7 @@ func TestAReplicaNamesOnlyTheLendersThatFit(t *testing.T) {
 		}
 		stored = tx.emitted[0].row
 	})
-	row, _ := parseRow(stored)
+	row, _ := records.ParseRow(stored)
 	replica, err := partition.ParseReplica(row.Value)
 	if err != nil {
 		t.Fatal(err)
@@ -95,25 +97,25 @@ func TestAReplicaNamesOnlyTheLendersThatFit(t *testing.T) {
 
 func TestMinimumVersionsAreMergedAndRaisedWithoutCopying(t *testing.T) {
 	const scopes = 2000
-	record := checkpointRecord{Format: checkpointFormat, MinVersions: map[string]uint64{}}
+	record := records.Checkpoint{Format: records.CheckpointFormat, MinVersions: map[string]uint64{}}
 	for n := range scopes {
 		record.MinVersions[fmt.Sprint("scope", n)] = 1
 	}
-	encoded, v, version := wire.Marshal(record), newMinVersions(1), uint64(1)
+	encoded, v, version := wire.Marshal(record), guards.New(1), uint64(1)
 	opening := testing.AllocsPerRun(1, func() {
-		merged, _, _ := mergeCheckpoints([][]byte{encoded})
-		v.restoreLocked(&merged)
+		merged, _, _ := records.MergeCheckpoints([][]byte{encoded})
+		v.RestoreLocked(&merged)
 	})
 	raising := testing.AllocsPerRun(100, func() {
 		version++
-		v.applyLocked(partition.Guard{Scope: "scope7", Version: version}, "")
+		v.ApplyLocked(partition.Guard{Scope: "scope7", Version: version}, "")
 	})
 	request := partition.Request{Guard: partition.Guard{Scope: "scope7", Version: version}, Credentials: []partition.Guard{{Scope: "scope8", Version: 1}}}
-	checking := testing.AllocsPerRun(100, func() { _ = v.check(&request) })
+	checking := testing.AllocsPerRun(100, func() { _ = v.Check(&request, false, new(guards.Passed)) })
 	if opening > 12*scopes || raising > 8 || checking > 0 {
 		t.Errorf("opening takes %v allocations, a raise %v and a check %v", opening, raising, checking)
 	}
-	if request.Guard.Version--; v.check(&request) == nil {
+	if request.Guard.Version--; v.Check(&request, false, new(guards.Passed)) == nil {
 		t.Error("an old version is admitted")
 	}
 }
@@ -126,8 +128,8 @@ func TestOneRowThatCannotExpireHoldsUpNoGarbage(t *testing.T) {
 			garbage, _ = tx.WriteBlob(make([]byte, 1<<20))
 			tx.Put([]byte("acct/stubborn"), partition.Row{ExpiresAt: tx.RunTime()})
 		}))
-		r.blobs.Roll()
-		if time.Sleep(5 * time.Minute); r.set.Lists(garbage.Extent) {
+		r.Blobs.Roll()
+		if time.Sleep(5 * time.Minute); r.Set.Lists(garbage.Extent) {
 			t.Error("the garbage is still there")
 		}
 	}, func(s *Server) {

@@ -42,7 +42,7 @@ func (b *bench) grow(r *Range, keyBytes int) (rows int, refusal error) {
 		if err := r.add(rows, rows+rowsPerStep); err != nil {
 			return rows, err
 		}
-		b.must(r.maintenance.checkpoints.rollAndCheckpoint())
+		b.must(r.maintenance.Checkpoints.RollAndCheckpoint())
 		time.Sleep(2 * time.Second)
 	}
 	return rows, nil
@@ -70,10 +70,10 @@ func TestARangeRefusesRowsBeforeItsRootIsTooLargeAndDeletesMakeRoom(t *testing.T
 				}
 			}))
 		}
-		b.must(r.maintenance.checkpoints.rollAndCheckpoint())
+		b.must(r.maintenance.Checkpoints.RollAndCheckpoint())
 		time.Sleep(time.Minute)
 		b.must(r.add(rows, rows+1))
-	}, func(s *Server) { s.budget.tableBytes, s.budget.largeTableBytes = 1, 1 })
+	}, func(s *Server) { s.shared.Budget.TableBytes, s.shared.Budget.LargeTableBytes = 1, 1 })
 }
 
 func TestASmallNodeWritesLargeTablesBeforeItRefusesRows(t *testing.T) {
@@ -81,7 +81,7 @@ func TestASmallNodeWritesLargeTablesBeforeItRefusesRows(t *testing.T) {
 		if rows, refusal := b.grow(b.open(), lsm.FullListedBytes*5/4); refusal != nil {
 			t.Errorf("after %d rows a write got %v", rows, refusal)
 		}
-	}, func(s *Server) { s.budget.tableBytes = 1 })
+	}, func(s *Server) { s.shared.Budget.TableBytes = 1 })
 }
 
 // The keys that follow it in the range have no rows, and would get none once it was full.
@@ -102,7 +102,7 @@ func TestAPartitionThatIsFillingUpIsSplitFromTheUnusedKeysAfterIt(t *testing.T) 
 			if at, err := r.middle(b.Context()); !bytes.Equal(at, want) {
 				t.Errorf("a range that ends at %q is split at %q: %v", end, at, err)
 			}
-		}, func(s *Server) { s.budget.tableBytes, s.budget.largeTableBytes = 1, 1 })
+		}, func(s *Server) { s.shared.Budget.TableBytes, s.shared.Budget.LargeTableBytes = 1, 1 })
 	}
 }
 
@@ -114,22 +114,22 @@ func TestDeletingRowsThatCompressToNothingMakesRoomToo(t *testing.T) {
 	}
 	withBench(t, 0, trueTime, func(b *bench) {
 		r, rows := b.open(), 0
-		for ; !r.writes.full.Load(); rows++ {
+		for ; !r.writes.Full.Load(); rows++ {
 			b.must(r.write(func(tx partition.Tx) { tx.Put(key(rows), partition.Row{}) }))
 			if rows%rowsPerStep == 0 {
-				b.must(r.maintenance.checkpoints.rollAndCheckpoint())
+				b.must(r.maintenance.Checkpoints.RollAndCheckpoint())
 				time.Sleep(2 * time.Second)
 			}
 		}
 		time.Sleep(settled)
-		before := b.server.counters.compactions.Load()
-		if time.Sleep(settled); !r.writes.full.Load() || b.server.counters.compactions.Load() != before {
-			t.Errorf("with nothing to drop, it goes on compacting or has room: %+v", r.tree.Stats())
+		before := b.server.shared.Counters.Compactions.Load()
+		if time.Sleep(settled); !r.writes.Full.Load() || b.server.shared.Counters.Compactions.Load() != before {
+			t.Errorf("with nothing to drop, it goes on compacting or has room: %+v", r.Tree.Stats())
 		}
 		for n := 0; n < rows; n += 2 {
 			b.must(r.write(func(tx partition.Tx) { tx.Delete(key(n)) }))
 		}
 		time.Sleep(settled)
 		b.must(r.add(rows, rows+1))
-	}, func(s *Server) { s.budget.tableBytes, s.budget.largeTableBytes = 1, 1 })
+	}, func(s *Server) { s.shared.Budget.TableBytes, s.shared.Budget.LargeTableBytes = 1, 1 })
 }

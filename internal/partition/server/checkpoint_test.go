@@ -6,6 +6,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/records"
 	"strake/internal/stream"
 )
 
@@ -15,12 +16,12 @@ func TestARootCommittedAmidAFlushHasNoTablesAheadOfItsLog(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
 		b.must(r.write(func(tx partition.Tx) { tx.Put([]byte("k"), partition.Row{Value: []byte("v")}) }))
-		b.must(<-r.commits.freeze())
+		b.must(<-r.commits.Freeze())
 		through := r.commits.lastApplied()
-		b.must(r.tables.track(b.Context(), r.maintenance.flushClass, &r.server.counters.flushedBytes, r.tree.Flush))
+		b.must(r.Tables.Track(b.Context(), r.maintenance.FlushClass, &r.server.shared.Counters.FlushedBytes, r.Tree.Flush))
 		// The flush has got no further when a compaction ends.
-		b.must(r.maintenance.checkpoints.commitWith(b.Context(), func(encoded []byte, _ []stream.ExtentID) error {
-			committed, manifests, err := mergeCheckpoints([][]byte{encoded})
+		b.must(r.maintenance.Checkpoints.CommitWith(b.Context(), func(encoded []byte, _ []stream.ExtentID) error {
+			committed, manifests, err := records.MergeCheckpoints([][]byte{encoded})
 			b.must(err)
 			tables, err := lsm.TablesOf(manifests[0], keys.Interval{})
 			if len(tables) != 1 || committed.Logged != through {

@@ -3,10 +3,12 @@ package server
 import (
 	"context"
 	"math"
+	"runtime"
 	"time"
 
 	"strake/internal/limits"
 	"strake/internal/partition"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -22,9 +24,6 @@ const (
 	// A log that is this far behind has more writes than its link carries.
 	overloadedLogLag = 250 * time.Millisecond
 
-	// Beyond maxYieldedLogBytes a flush is no slower than a replay.
-	maxYieldedLogBytes = 4 * littleLogBytes
-
 	// abandonLogAfter is how long a log is stuck before its pending writes make way for the reads that wait for them.
 	abandonLogAfter = limits.AbandonLog
 )
@@ -37,16 +36,16 @@ func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 	defer r.life.handoverFlushes.Add(-1)
 	previous := int64(math.MaxInt64)
 	for round := range maxFlushesBeforeRelease {
-		logBytes, bound := r.commits.unflushedWrites().logBytes(), r.server.logBound.Load()
-		overloaded := r.isOverloaded() || r.writes.isPacing()
-		if round > 0 && logBytes <= bound.short || overloaded && mayStopToFlush(logBytes, bound, 0, 0) {
+		logBytes, bound := r.commits.Unflushed().LogBytes(), r.server.shared.LogBound.Load()
+		overloaded := r.isOverloaded() || r.writes.IsPacing()
+		if round > 0 && logBytes <= bound.Short || overloaded && mayStopToFlush(logBytes, bound, 0, 0, r.server.lacksProcessors()) {
 			break
 		}
 		// A busy range takes in much during a long flush, and less during the shorter one after that. If not, it is made to.
 		if overloaded || logBytes > previous/2 {
-			r.maintenance.shortening.Add(1)
-			defer r.maintenance.shortening.Add(-1)
-			r.server.tickNow.Notify()
+			r.maintenance.Shortening.Add(1)
+			defer r.maintenance.Shortening.Add(-1)
+			r.server.shared.TickNow.Notify()
 		}
 		if finished, err := r.checkpointUntilOverloaded(); !finished || err != nil {
 			return rpc.None{}, err
@@ -57,27 +56,28 @@ func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 }
 
 func (r *Range) isOverloaded() bool {
-	return r.server.isOverloaded() || r.log.Waited() > overloadedLogLag
+	return r.server.isOverloaded() || r.Log.Waited() > overloadedLogLag
 }
 
 // mayStopToFlush reports whether a release would surely end in time, given what the flush has stored in the time that has elapsed.
 // What the link once carried is no guide, since it may be shared. A flush goes at least twice as fast once the range has stopped.
-func mayStopToFlush(logBytes int64, bound *logBound, storedBytes int64, elapsed time.Duration) bool {
-	const boundsAllowed = 3
+// While requests take all the processors, its pace says nothing of that, so a log that is soon written needs no proof.
+func mayStopToFlush(logBytes int64, bound *maintenance.LogBound, storedBytes int64, elapsed time.Duration, lacksProcessors bool) bool {
+	const boundsAllowed, soonWrittenBytes = 3, 24 << 20
 	keepsPace := float64(storedBytes)*releaseTimeout.Seconds() > float64(logBytes-storedBytes)*elapsed.Seconds()
-	return logBytes <= boundsAllowed*minFlushBytes || logBytes <= boundsAllowed*bound.flush && keepsPace
+	return logBytes <= boundsAllowed*maintenance.MinFlushBytes || logBytes <= boundsAllowed*bound.Flush && (keepsPace || lacksProcessors && logBytes <= soonWrittenBytes)
 }
 
 // checkpointUntilOverloaded stops waiting for its checkpoint once the server is overloaded and the release could finish it.
 func (r *Range) checkpointUntilOverloaded() (finished bool, err error) {
 	const lookInterval = 50 * time.Millisecond
-	ended, stored := make(chan error, 1), &r.maintenance.checkpoints.storedBytes
+	ended, stored := make(chan error, 1), &r.maintenance.Checkpoints.StoredBytes
 	began, storedBefore := time.Now(), stored.Load()
-	go func() { ended <- r.maintenance.checkpoints.checkpointOnce() }()
+	go func() { ended <- r.maintenance.Checkpoints.CheckpointOnce() }()
 	for {
 		err, finished = wait.Within(context.Background(), ended, lookInterval)
-		logBytes := r.commits.unflushedWrites().logBytes()
-		if finished || r.isOverloaded() && mayStopToFlush(logBytes, r.server.logBound.Load(), stored.Load()-storedBefore, time.Since(began)) {
+		logBytes := r.commits.Unflushed().LogBytes()
+		if finished || r.isOverloaded() && mayStopToFlush(logBytes, r.server.shared.LogBound.Load(), stored.Load()-storedBefore, time.Since(began), r.server.lacksProcessors()) {
 			return finished, err
 		}
 	}
@@ -97,16 +97,16 @@ func (r *Range) prepareToYield(ctx context.Context, order partition.Order) error
 	}
 	if r.yieldFlushes(order) {
 		const partTables = 2 // The last of a flush that is under way, and that of the last flush.
-		r.set.PrepareRelease(r.life.ctx, partTables+int(r.commits.unflushedWrites().logBytes()/r.server.budget.tableBytes))
+		r.Set.PrepareRelease(r.life.ctx, partTables+int(r.commits.Unflushed().LogBytes()/r.server.shared.Budget.TableBytes))
 	}
 	if !order.Flush {
-		r.set.ExpectSuccessor()
+		r.Set.ExpectSuccessor()
 	}
 	return nil
 }
 
 func (r *Range) yieldFlushes(order partition.Order) bool {
-	return order.Flush || !order.NoFlush && (r.commits.unflushedWrites().bytes > maxYieldedLogBytes || r.tree.Stats().FrozenBytes > 0)
+	return order.Flush || !order.NoFlush && (r.commits.Unflushed().Bytes > maintenance.MaxYieldedLogBytes || r.Tree.Stats().FrozenBytes > 0)
 }
 
 // yield stops serving, and returns the range's last commit, after which the next owner has nothing to fence. Either everything
@@ -119,7 +119,7 @@ func (r *Range) yield(order partition.Order) (*stream.CommitRequest, error) {
 		defer r.keepValuesForHeirs()
 	}
 	err := r.stopAnd(func() (err error) {
-		r.set.BeginRelease()
+		r.Set.BeginRelease()
 		if flushes {
 			flushes, err = r.flushInTime()
 			if err != nil {
@@ -127,15 +127,15 @@ func (r *Range) yield(order partition.Order) (*stream.CommitRequest, error) {
 			}
 		}
 		if flushes {
-			return r.maintenance.checkpoints.lastCheckpoint(func(record []byte, drop []stream.ExtentID) (err error) {
-				last, err = r.set.HandBack(record, drop)
+			return r.maintenance.Checkpoints.LastCheckpoint(func(record []byte, drop []stream.ExtentID) (err error) {
+				last, err = r.Set.HandBack(record, drop)
 				return err
 			})
 		}
-		if err := awaitDurable(r.life.ctx, r.commits.whenDurable()); err != nil {
+		if err := maintenance.AwaitDurable(r.life.ctx, r.commits.whenDurable()); err != nil {
 			return err
 		}
-		last, err = r.set.Yield(r.log, r.blobs)
+		last, err = r.Set.Yield(r.Log, r.Blobs)
 		return err
 	})
 	return &last, err
@@ -151,7 +151,7 @@ func (r *Range) stopAnd(handBack func() error) error {
 	go r.watchRelease()
 	defer r.life.end(rpc.Errorf(rpc.NotOwner, "it was released"))
 
-	r.maintenance.stop()
+	r.maintenance.Stop()
 	if err := handBack(); err != nil {
 		return rpc.Errorf(rpc.Unknown, "releasing range %d: %v", r.assignment.Range, err)
 	}
@@ -168,12 +168,13 @@ func (r *Range) watchLog(sequence uint64) {
 // abandonLogIfStuck lets reads go on while only two racks are up, when a pending write can be neither shown nor denied.
 // It seals the log short of such writes and closes the range, whose next owner then serves without them.
 func (r *Range) abandonLogIfStuck(sequence uint64) {
+	const lookInterval = 200 * time.Millisecond
 	defer r.watchingLog.Store(false)
-	for wait.Sleep(r.life.ctx, retryPause) == nil && !r.commits.isDurable(sequence) {
+	for wait.Sleep(r.life.ctx, lookInterval) == nil && !r.commits.isDurable(sequence) {
 		// Without a manager there would be no next owner, whereas the log may yet recover.
-		if r.log.StuckFor() > abandonLogAfter && r.set.Confirm() == nil && !r.commits.isDurable(sequence) {
+		if r.Log.StuckFor() > abandonLogAfter && r.Set.Confirm() == nil && !r.commits.isDurable(sequence) {
 			r.logger.Warn("giving up writes that cannot reach three racks, since reads are waiting for them")
-			_ = r.stopAnd(r.log.Abandon) // If that fails, the next owner finds an unconfirmed tail, as after a crash.
+			_ = r.stopAnd(r.Log.Abandon) // If that fails, the next owner finds an unconfirmed tail, as after a crash.
 			return
 		}
 	}
@@ -181,13 +182,16 @@ func (r *Range) abandonLogIfStuck(sequence uint64) {
 
 // close fails everything that is still waiting.
 func (r *Range) close() {
-	waiters, queued := r.commits.close(), append(r.queue.drain(), r.writes.close()...)
-	if r.log != nil {
-		r.log.Close()
+	waiters, queued, paced := r.commits.close(), r.queue.drain(), r.writes.Close()
+	if r.Log != nil {
+		r.Log.Close()
 	}
 	r.server.forget(r)
 	r.logger.Info("closed a range", "reason", context.Cause(r.life.ctx), "unacknowledged", len(waiters))
 	failAll(queued, r.life.notOwner())
+	for _, w := range paced {
+		w.Fail(r.life.notOwner())
+	}
 	for _, w := range waiters {
 		if w.wrote {
 			// The next owner may replay the record.
@@ -195,5 +199,13 @@ func (r *Range) close() {
 		} else {
 			w.job.fail(r.life.notOwner())
 		}
+	}
+}
+
+// keepValuesForHeirs lets the halves of a split find in memory the values that this range has held.
+func (r *Range) keepValuesForHeirs() {
+	const untilOpened = 3 * time.Second
+	if tree := r.Tree; tree.Stats().HeldBytes > 0 {
+		time.AfterFunc(untilOpened, func() { runtime.KeepAlive(tree) })
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/collector"
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/stream"
 )
 
@@ -43,7 +44,7 @@ func TestBlobsThatAreOverwrittenQuicklyAreSeldomRewrittenAndThenTheirSpaceReturn
 
 		time.Sleep(5 * time.Minute)
 		var stored int64
-		for _, extent := range r.set.Extents(stream.Blobs) {
+		for _, extent := range r.Set.Extents(stream.Blobs) {
 			stored += extent.Length
 		}
 		if stored > blobs*blobBytes*13/10 {
@@ -55,7 +56,7 @@ func TestBlobsThatAreOverwrittenQuicklyAreSeldomRewrittenAndThenTheirSpaceReturn
 func TestOneCollectionMovesMoreSpansThanItCanPlanAtOnce(t *testing.T) {
 	const rows, spansPerRow = 100, 100
 	withBench(t, 0, trueTime, func(b *bench) {
-		b.server.collectorMemory = collector.Memory{}
+		b.server.shared.CollectorMemory = collector.Memory{}
 		r := b.open()
 		key := func(row int, name string) []byte { return keys.AppendRow(fmt.Append(nil, "tenant/", row), name) }
 		for row := range rows {
@@ -69,12 +70,12 @@ func TestOneCollectionMovesMoreSpansThanItCanPlanAtOnce(t *testing.T) {
 				return err
 			}))
 		}
-		r.blobs.Roll()
+		r.Blobs.Roll()
 		time.Sleep(time.Minute)
-		liveBytes, written := r.collector.LiveBytes(), r.blobs.Written()
-		b.must(r.collector.Rewrite(b.Context(), func(stream.Extent) bool { return true }))
-		if r.collector.LiveBytes() != liveBytes || r.blobs.Written() != 2*written {
-			t.Errorf("%d live bytes became %d, and %d of %d were copied", liveBytes, r.collector.LiveBytes(), r.blobs.Written()-written, written)
+		liveBytes, written := r.Collector.LiveBytes(), r.Blobs.Written()
+		b.must(r.Collector.Rewrite(b.Context(), func(stream.Extent) bool { return true }))
+		if r.Collector.LiveBytes() != liveBytes || r.Blobs.Written() != 2*written {
+			t.Errorf("%d live bytes became %d, and %d of %d were copied", liveBytes, r.Collector.LiveBytes(), r.Blobs.Written()-written, written)
 		}
 		for row := range rows {
 			var moved partition.Row
@@ -96,7 +97,7 @@ func TestOneCollectionMovesMoreSpansThanItCanPlanAtOnce(t *testing.T) {
 func TestARangeIsWeighedThoughItsCollectionWaits(t *testing.T) {
 	const blobBytes = 1 << 20
 	withBench(t, 0, trueTime, func(b *bench) {
-		b.must(b.server.collecting.Acquire(b.Context())) // As another range does while it rewrites its extents.
+		b.must(b.server.shared.Collecting.Acquire(b.Context())) // As another range does while it rewrites its extents.
 		r := b.open()
 		for blobs := int64(1); blobs <= 2; blobs++ {
 			b.must(r.runInternal("put", nil, func(tx partition.Tx) error {
@@ -132,10 +133,10 @@ func (u unscannedRows) Sweep(context.Context, func([]byte, partition.Row) error,
 func TestARangeThatHasNeverHadABlobIsCountedWithoutAScan(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		unscanned := func(r *Range) *collector.Collector {
-			return collector.New(collector.Config{Rows: unscannedRows{t: b.T}, Streams: b.server.config.Streams, Set: r.set, Blobs: r.blobs, Now: time.Now})
+			return collector.New(collector.Config{Rows: unscannedRows{t: b.T}, Streams: b.server.config.Streams, Set: r.Set, Blobs: r.Blobs, Now: time.Now})
 		}
 		r := b.open()
-		if time.Sleep(time.Minute); len(r.blobs.Open()) == 0 {
+		if time.Sleep(time.Minute); len(r.Blobs.Open()) == 0 {
 			b.Fatal("no extent is kept ready")
 		}
 		b.must(unscanned(r).Count(b.Context()))
@@ -152,7 +153,7 @@ func TestARangeThatHasNeverHadABlobIsCountedWithoutAScan(t *testing.T) {
 func TestARangeCountsTheBlobsOfAnEarlierOwner(t *testing.T) {
 	const blobBytes = 1 << 20
 	withBench(t, 0, trueTime, func(b *bench) {
-		b.must(b.server.collecting.Acquire(b.Context())) // A collection would count them too.
+		b.must(b.server.shared.Collecting.Acquire(b.Context())) // A collection would count them too.
 		r := b.open()
 		b.must(r.runInternal("put", nil, func(tx partition.Tx) error {
 			span, err := tx.WriteBlob(make([]byte, blobBytes))
@@ -189,7 +190,7 @@ func TestANewOwnerOfManyBlobsSoonCollects(t *testing.T) {
 		next.Epoch++
 		r = b.openRange(next)
 		b.must(r.write(func(tx partition.Tx) { tx.Delete(key) }))
-		if time.Sleep(3 * tickInterval); r.set.Lists(spans[0].Extent) {
+		if time.Sleep(3 * maintenance.TickInterval); r.Set.Lists(spans[0].Extent) {
 			t.Error("an extent that no row needs is still listed")
 		}
 	})
@@ -243,10 +244,10 @@ func TestTheCollectorMovesSmallBlobsAsFastAsClientsWriteThem(t *testing.T) {
 				tx.Delete(blobKey(i))
 			}
 		}))
-		r.blobs.Roll()
+		r.Blobs.Roll()
 		time.Sleep(100 * time.Millisecond)
 		began := time.Now()
-		b.must(r.collector.Collect(b.Context(), true))
+		b.must(r.Collector.Collect(b.Context(), true))
 		if took, moved := time.Since(began), b.server.Stats().CollectedBytes/5000; moved < blobs/4 || took > written {
 			t.Errorf("%d blobs were written in %s, and %d were moved in %s", blobs, written, moved, took)
 		}
@@ -262,14 +263,14 @@ func TestTinyExtentsAreJoinedOnce(t *testing.T) {
 		r := b.open()
 		for i := range blobs {
 			b.putBlobs(r, i, i+1, numbered)
-			r.blobs.Roll() // As a move does.
+			r.Blobs.Roll() // As a move does.
 		}
 		time.Sleep(5 * time.Minute)
 		extents := map[stream.ExtentID]bool{}
 		for i := range blobs {
 			extents[b.expectBlob(r, i, numbered(i)).Extent] = true
 		}
-		if listed, copied := len(r.set.Extents(stream.Blobs)), b.server.Stats().CollectedBytes; len(extents) > 2 || listed > 8 || copied > blobs*5000 {
+		if listed, copied := len(r.Set.Extents(stream.Blobs)), b.server.Stats().CollectedBytes; len(extents) > 2 || listed > 8 || copied > blobs*5000 {
 			t.Errorf("%d blobs lie in %d of %d extents, and %d bytes were copied", blobs, len(extents), listed, copied)
 		}
 	})

@@ -9,8 +9,11 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/collector"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/guards"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/partition/server/outbox"
 	"strake/internal/partition/server/rangetime"
+	"strake/internal/partition/server/records"
 	"strake/internal/rpc"
 )
 
@@ -35,16 +38,16 @@ func (g *pipelineRig) Expect(time.Time)              {}
 func (g *pipelineRig) NextExpiry() time.Time         { return time.Time{} }
 
 func newPipelineRig(ctx context.Context) *pipelineRig {
-	g, shared := new(pipelineRig), new(resources)
-	shared.init(1<<30, nil)
+	g, shared := new(pipelineRig), new(maintenance.Shared)
+	shared.Init(1<<30, maintenance.ValueLimits{}, nil, nil, nil)
 	g.commitPipeline = newCommitPipeline(commitConfig{
 		life: newLifecycle(ctx, firstRange.Assignment()), clock: rangetime.NewClock(rangetime.NewCluster(func() time.Duration { return 0 })),
-		versions: newMinVersions(firstRange.Epoch), shared: shared, outbox: outbox.New(nil, firstRange.Bounds, nil),
+		versions: guards.New(firstRange.Epoch), shared: shared, outbox: outbox.New(nil, firstRange.Bounds, nil),
 		readClock:     func() partition.ClockReading { return partition.ClockReading{Uptime: g.now} },
 		uptime:        func() time.Duration { return g.now },
 		onReadBlocked: func(sequence uint64) { g.blocked = sequence },
 	})
-	g.restore(new(checkpointRecord), g)
+	g.restore(new(records.Checkpoint), g)
 	g.endReplay(g, g)
 	g.life.startServing()
 	return g
@@ -59,7 +62,7 @@ func (g *pipelineRig) newJob(effect partition.Effect, key []byte) *job {
 
 func (g *pipelineRig) put(j *job) (disposition, error) {
 	e := effects{seen: g.logged}
-	e.record.batch.Delete(j.request.Key)
+	e.record.Batch.Delete(j.request.Key)
 	return g.commitWrite(j, &e)
 }
 
@@ -131,7 +134,7 @@ func TestWhichWritesThePipelineGivesNoPlace(t *testing.T) {
 		}, rpc.Expired},
 		"its guard is out of date": {func(g *pipelineRig, j *job) {
 			j.request.Guard = partition.Guard{Scope: "tables", Version: 1}
-			g.versions.applyLocked(partition.Guard{Scope: "tables", Version: 2}, "")
+			g.versions.ApplyLocked(partition.Guard{Scope: "tables", Version: 2}, "")
 		}, rpc.Stale},
 		"the range is closing": {func(g *pipelineRig, _ *job) { g.close() }, rpc.NotOwner},
 	} {
@@ -181,15 +184,15 @@ func TestACheckpointCoversOnlyWhatHasBeenFlushed(t *testing.T) {
 		}
 	}
 	put()
-	durable := g.freeze()
+	durable := g.commitPipeline.Freeze()
 	put()
-	if len(durable) > 0 || g.nextCheckpoint().Logged != 0 {
+	if len(durable) > 0 || g.NextCheckpoint().Logged != 0 {
 		t.Fatal("a frozen record counts as durable or flushed")
 	}
 	ready := g.markDurable(2)
 	ready[1].job.succeed()
-	g.markFlushed()
-	if err := <-durable; err != nil || g.nextCheckpoint().Logged != 1 {
-		t.Errorf("got %v, and a checkpoint up to record %d", err, g.nextCheckpoint().Logged)
+	g.MarkFlushed()
+	if err := <-durable; err != nil || g.NextCheckpoint().Logged != 1 {
+		t.Errorf("got %v, and a checkpoint up to record %d", err, g.NextCheckpoint().Logged)
 	}
 }

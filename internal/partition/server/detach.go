@@ -24,4 +24,9 @@ type txContext struct {
 	tx *tx
 }
 
-func (c *txContext) BeforeWaiting() (context.Context, error) { return c.Context, c.tx.detachForDisk() }
+func (c *txContext) BeforeWaiting() (context.Context, error) {
+	if c.tx.coldSince == 0 {
+		c.tx.coldSince = c.tx.r.server.clock.Uptime()
+	}
+	return c.Context, c.tx.detachForDisk()
+}

@@ -29,7 +29,7 @@ func TestACommandThatWaitsHoldsUpNoLoop(t *testing.T) {
 					span, _ = tx.WriteBlob(key)
 					tx.Put(key, partition.Row{Spans: []stream.Span{span}})
 				}))
-				b.must(r.maintenance.checkpoints.checkpoint(b.Context()))
+				b.must(r.maintenance.Checkpoints.Checkpoint(b.Context()))
 				var all sync.WaitGroup
 				began, ended, release := make(chan struct{}), make(chan struct{}), make(chan struct{})
 				all.Go(func() { b.must(r.write(func(tx partition.Tx) { tx.Lock(key); <-release })) })
@@ -48,7 +48,7 @@ func TestACommandThatWaitsHoldsUpNoLoop(t *testing.T) {
 				b.network.Heal()
 				close(release)
 				all.Wait()
-			}, func(s *Server) { s.cache = lsm.NewCache(0) })
+			}, func(s *Server) { s.shared.Cache = lsm.NewCache(0) })
 		})
 	}
 }

@@ -25,7 +25,7 @@ func TestARowThatReusesADiscardedKeyOutlivesTheDiscard(t *testing.T) {
 				time.Sleep(time.Second)
 				b.must(put(key))
 			}
-			b.must(r.maintenance.checkpoints.checkpointOnce())
+			b.must(r.maintenance.Checkpoints.CheckpointOnce())
 			b.must(b.takeOver().write(func(tx partition.Tx) {
 				if !tx.Scan(keys.Prefixed(key)).Next() {
 					t.Error("the row has gone")

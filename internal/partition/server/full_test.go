@@ -79,7 +79,7 @@ func (b *bench) fill(capacity int64, extents ...int) (stored []filler) {
 		}
 		stored = append(stored, f)
 		if (i/rangeCount+1)%extents[i%rangeCount] == 0 {
-			f.r.blobs.Roll()
+			f.r.Blobs.Roll()
 		}
 	}
 }
@@ -128,12 +128,12 @@ func TestARangeThatNoLoanWouldHelpKeepsNoOtherFromBorrowing(t *testing.T) {
 		time.Sleep(time.Minute)
 		helpless, other := stored[0].r, stored[1].r
 		b.deleteEveryOther(stored[:4*largeExtent], 2, 0)
-		b.must(other.collector.Pause(b.Context(), func() error {
+		b.must(other.Collector.Pause(b.Context(), func() error {
 			b.deleteEveryOther(stored, 2, 1)
-			return helpless.maintenance.collections.collect(b.Context(), true)
+			return helpless.maintenance.Collections.Collect(b.Context(), true)
 		}))
-		before := other.blobs.Written()
-		if b.must(other.maintenance.collections.collect(b.Context(), true)); other.blobs.Written() == before {
+		before := other.Blobs.Written()
+		if b.must(other.maintenance.Collections.Collect(b.Context(), true)); other.Blobs.Written() == before {
 			b.Error("the range that could have made room got no turn")
 		}
 	})
@@ -185,8 +185,8 @@ func TestAnExtentEndsAtWhatCanBeLentWhenItIsWritten(t *testing.T) {
 		}
 		space, err := stream.CheckSpace.Call(b.Context(), b.listen(b.Context(), "operator").Peer(coordinatorAddr), rpc.None{})
 		b.must(err)
-		r.blobs.Roll()
-		for _, extent := range r.set.Extents(stream.Blobs) {
+		r.Blobs.Roll()
+		for _, extent := range r.Set.Extents(stream.Blobs) {
 			if extent.Length > space.GrantBytes+2*fillerBytes {
 				b.Errorf("an extent has %d bytes, and %d can be lent", extent.Length, space.GrantBytes)
 			}
@@ -204,7 +204,7 @@ func TestALargeExtentIsEmptiedWhileThereIsRoomAboveTheReserve(t *testing.T) {
 			stored = append(stored, filler{r, i})
 			b.must(stored[i].run(stored[i].put))
 			if len(stored)%largeExtent == 0 {
-				r.blobs.Roll()
+				r.Blobs.Roll()
 			}
 		}
 		time.Sleep(time.Minute)

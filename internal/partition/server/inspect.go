@@ -16,13 +16,13 @@ import (
 
 // middle finds a boundary at which to split the range in halves.
 func (r *Range) middle(ctx context.Context) ([]byte, error) {
-	boundary, err := r.tree.Middle(ctx)
+	boundary, err := r.Tree.Middle(ctx)
 	if err != nil || boundary != nil {
 		return boundary, err
 	}
 	// Its one partition key may fill it. The unused keys after that would then be refused too, and never get a row to split at.
 	next := keys.AppendEscaped(slices.Clip(r.bounds.Start), "\x00")
-	if r.tree.Stats().ListedBytes > lsm.FullListedBytes/2 && r.bounds.Contains(next) {
+	if r.Tree.Stats().ListedBytes > lsm.FullListedBytes/2 && r.bounds.Contains(next) {
 		return next, nil
 	}
 	return nil, rpc.Errorf(rpc.Invalid, "range %d has no partition key at which to split", r.assignment.Range)
@@ -31,12 +31,12 @@ func (r *Range) middle(ctx context.Context) ([]byte, error) {
 // describe waits a little for a log that is yet to get its first extent.
 func (r *Range) describe(ctx context.Context) (partition.Description, error) {
 	const timeout, pause = time.Second, 10 * time.Millisecond
-	replicas := r.log.Replicas()
+	replicas := r.Log.Replicas()
 	for waited := time.Duration(0); replicas == nil && waited < timeout; waited += pause {
 		if wait.Sleep(ctx, pause) != nil {
 			break
 		}
-		replicas = r.log.Replicas()
+		replicas = r.Log.Replicas()
 	}
 	return partition.Description{LogReplicas: replicas}, nil
 }
@@ -51,11 +51,14 @@ func (r *Range) weighForQuota(ctx context.Context, afresh bool) (w partition.Wei
 	if err := r.countBlobs(ctx, afresh); err != nil {
 		return w, err
 	}
-	if !r.collector.Counted() { // Before Weights, which a count may change.
-		w.UncountedBytes = r.collector.UncountedBytes()
+	if !r.Collector.Counted() { // Before Weights, which a count may change.
+		w.UncountedBytes = r.Collector.UncountedBytes()
 	}
-	w.Weights = maps.Clone(r.collector.Weights())
-	return w, r.weighRows(ctx, w.Weights.Add)
+	w.Weights, w.Rows = maps.Clone(r.Collector.Weights()), partition.Weights{}
+	return w, r.weighRows(ctx, func(key []byte, bytes int64) {
+		w.Weights.Add(key, bytes)
+		w.Rows.Add(key, bytes)
+	})
 }
 
 func (s *Server) weighForQuota(ctx context.Context, request partition.QuotaRequest) (partition.Weighing, error) {
@@ -76,7 +79,7 @@ func (s *Server) weighResources(ctx context.Context, request partition.WeighRequ
 		}
 		weights := partition.Weights{}
 		for _, resource := range request.Resources {
-			weights[resource] = r.collector.ResourceWeight(resource)
+			weights[resource] = r.Collector.ResourceWeight(resource)
 		}
 		return weights, r.weighRows(ctx, func(key []byte, bytes int64) {
 			resource := keys.Resource(key)
@@ -92,7 +95,7 @@ func weighLargest(prefix string) func(*Range, context.Context) (partition.Weight
 		if err := r.countBlobs(ctx, false); err != nil {
 			return nil, err
 		}
-		all, largest := r.collector.ResourceWeights(), partition.Weights{}
+		all, largest := r.Collector.ResourceWeights(), partition.Weights{}
 		err := r.weighRows(ctx, func(key []byte, bytes int64) { all[string(keys.Resource(key))] += bytes })
 		maps.DeleteFunc(all, func(resource string, _ int64) bool { return !strings.HasPrefix(resource, prefix) })
 		for _, resource := range all.Largest(partition.MaxLargest) {
@@ -104,10 +107,10 @@ func weighLargest(prefix string) func(*Range, context.Context) (partition.Weight
 
 // countBlobs sees to it that the collector has a count, and a recent one if that is cheap or afresh is set.
 func (r *Range) countBlobs(ctx context.Context, afresh bool) error {
-	if !r.collector.Counted() && (afresh || !r.collector.CountIsCostly()) {
-		wait.For(ctx, r.maintenance.collections.recount())
+	if !r.Collector.Counted() && (afresh || !r.Collector.CountIsCostly()) {
+		wait.For(ctx, r.maintenance.Collections.Recount())
 	}
-	if r.collector.Weights() == nil {
+	if r.Collector.Weights() == nil {
 		return rpc.Errorf(rpc.Unavailable, "range %d has yet to count its blobs", r.assignment.Range)
 	}
 	return nil
@@ -115,7 +118,7 @@ func (r *Range) countBlobs(ctx context.Context, afresh bool) error {
 
 // weighRows estimates the rows from the tables' indexes.
 func (r *Range) weighRows(ctx context.Context, add func(key []byte, bytes int64)) error {
-	snapshot := r.tree.Latest(ctx)
+	snapshot := r.Tree.Latest(ctx)
 	defer snapshot.Release()
 	return snapshot.EachWeight(add)
 }

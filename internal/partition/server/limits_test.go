@@ -42,7 +42,7 @@ func TestEveryRecordThatWasAcknowledgedIsRead(t *testing.T) {
 					}
 				}
 			}))
-			b.must(r.maintenance.checkpoints.checkpointOnce())
+			b.must(r.maintenance.Checkpoints.CheckpointOnce())
 		}
 	})
 }
@@ -63,10 +63,10 @@ func TestEveryCheckpointThatWasWrittenIsRead(t *testing.T) {
 				}
 			}
 			writing.Wait()
-			b.must(r.maintenance.checkpoints.checkpointOnce())
+			b.must(r.maintenance.Checkpoints.CheckpointOnce())
 			r = b.takeOver()
 			for _, guard := range raised {
-				if got := r.versions.byScope().of(guard.Scope); got != guard.Version {
+				if got := r.versions.ByScope().Of(guard.Scope); got != guard.Version {
 					t.Fatalf("among %d minimum versions, %+v is read as %d", count, guard, got)
 				}
 			}

@@ -11,6 +11,7 @@ import (
 
 	"strake/internal/admission"
 	"strake/internal/partition"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/stream"
 	"strake/internal/wait"
 )
@@ -45,7 +46,7 @@ func (b *bench) underLoad(r *Range, clients int, interval, length time.Duration)
 	}()
 	for last := time.Now(); wait.Sleep(ctx, 100*time.Millisecond) == nil; {
 		err := r.send([]byte("small"), 10)
-		if logBytes, gap = max(logBytes, r.commits.unflushedWrites().logBytes()), max(gap, time.Since(last)); err == nil {
+		if logBytes, gap = max(logBytes, r.commits.Unflushed().LogBytes()), max(gap, time.Since(last)); err == nil {
 			last = time.Now()
 		}
 	}
@@ -56,7 +57,7 @@ func TestWritesDoNotOutrunAFlushOnANarrowLink(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
 		b.network.SetBandwidth(serverAddr, 100e6/8)
-		if logBytes, gap := b.underLoad(r, 12, 20*time.Millisecond, 60*time.Second); logBytes > maxFlushBytes*3/2 || gap > 5*time.Second {
+		if logBytes, gap := b.underLoad(r, 12, 20*time.Millisecond, 60*time.Second); logBytes > maintenance.MaxFlushBytes*3/2 || gap > 5*time.Second {
 			b.Errorf("the log reached %d MiB, and small writes stopped for %v", logBytes>>20, gap)
 		}
 	})
@@ -78,17 +79,17 @@ func TestWritesGoOnInTimeAfterAFlushThatWasStuck(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withBench(t, 0, trueTime, func(b *bench) {
 				r := b.open()
-				for range maxFlushes {
-					b.must(b.server.flushing.Acquire(b.Context()))
+				for range maintenance.MaxFlushes {
+					b.must(b.server.shared.Flushing.Acquire(b.Context()))
 				}
 				for i := 0; r.send(fmt.Append(nil, "before", i), 400_000) == nil; i++ {
 				}
 				b.network.SetBandwidth(serverAddr, 100e6/8)
-				for range maxFlushes {
-					b.server.flushing.Release()
+				for range maintenance.MaxFlushes {
+					b.server.shared.Flushing.Release()
 				}
 				logBytes, gap := b.underLoad(r, clients, 20*time.Millisecond, 30*time.Second)
-				if gap > 10*time.Second || logBytes > maxUnflushedBytes*4/3 {
+				if gap > 10*time.Second || logBytes > maintenance.MaxUnflushedBytes*4/3 {
 					b.Errorf("the log reached %d MiB, and small writes stopped for %v", logBytes>>20, gap)
 				}
 			})
@@ -102,20 +103,20 @@ func TestFlushesThatHoldUpAPacedRangeAreHurried(t *testing.T) {
 		b.must(b.streams.Relink(nil, []stream.SetID{2}))
 		r, other := b.open(), b.openRange(partition.Range{ID: 2, Epoch: 1})
 		expect := func(when string, want admission.Class) {
-			if time.Sleep(2 * tickInterval); other.maintenance.flushClass() != want {
-				b.Errorf("%s, another range flushes in the class %v", when, other.maintenance.flushClass())
+			if time.Sleep(2 * maintenance.TickInterval); other.maintenance.FlushClass() != want {
+				b.Errorf("%s, another range flushes in the class %v", when, other.maintenance.FlushClass())
 			}
 		}
-		for range maxFlushes {
-			b.must(b.server.flushing.Acquire(b.Context()))
+		for range maintenance.MaxFlushes {
+			b.must(b.server.shared.Flushing.Acquire(b.Context()))
 		}
-		b.must(r.send([]byte("row"), 2*minFlushBytes))
+		b.must(r.send([]byte("row"), 2*maintenance.MinFlushBytes))
 		r.commits.flushWanted.Notify()
 		expect("while the range only waits for a slot", admission.Flush)
-		r.maintenance.shortening.Add(1)
+		r.maintenance.Shortening.Add(1)
 		expect("while its writes are paced too", admission.Command)
-		for range maxFlushes {
-			b.server.flushing.Release()
+		for range maintenance.MaxFlushes {
+			b.server.shared.Flushing.Release()
 		}
 		expect("once it has flushed", admission.Flush)
 	})
@@ -127,19 +128,19 @@ func TestWritesGoOnInTimeAfterAFlushThatAloneWasStuck(t *testing.T) {
 		other := partition.Range{ID: 2, Epoch: 1}
 		b.must(b.streams.Relink(nil, []stream.SetID{stream.SetID(other.ID)}))
 		r, sound := b.open(), b.openRange(other)
-		b.must(r.maintenance.checkpoints.flushTurn.Acquire(b.Context()))
+		b.must(r.maintenance.Checkpoints.FlushTurn.Acquire(b.Context()))
 		for rows, before := 0, -1; rows > before; {
-			time.Sleep(flushStuckAfter + 2*tickInterval)
+			time.Sleep(maintenance.FlushStuckAfter + 2*maintenance.TickInterval)
 			b.must(sound.send([]byte("other"), 10))
-			b.must(sound.maintenance.checkpoints.rollAndCheckpoint())
-			time.Sleep(2 * tickInterval)
+			b.must(sound.maintenance.Checkpoints.RollAndCheckpoint())
+			time.Sleep(2 * maintenance.TickInterval)
 			for before = rows; r.send(fmt.Append(nil, "before", rows), 2<<20) == nil; rows++ {
 			}
 		}
 		b.network.SetBandwidth(serverAddr, 100e6/8)
-		r.maintenance.checkpoints.flushTurn.Release()
+		r.maintenance.Checkpoints.FlushTurn.Release()
 		logBytes, gap := b.underLoad(r, 0, time.Second, 12*time.Second)
-		if logBytes > maxUnflushedBytes*4/3 {
+		if logBytes > maintenance.MaxUnflushedBytes*4/3 {
 			b.Errorf("the log reached %d MiB", logBytes>>20)
 		}
 		if gap > 10*time.Second {
@@ -158,7 +159,7 @@ func TestALogStaysShortEnoughToCrossItsLinkInTwoSeconds(t *testing.T) {
 				b.Errorf("on a link of %d MiB/s the log reached %d KiB, and small writes stopped for %v", linkRate>>20, logBytes>>10, gap)
 			}
 			// Each byte crosses the link six times, and compactions take their share.
-			if logged := b.server.counters.loggedBytes.Load(); logged < 20*linkRate/10 {
+			if logged := b.server.shared.Counters.LoggedBytes.Load(); logged < 20*linkRate/10 {
 				b.Errorf("a link of %d MiB/s took only %d KiB of writes", linkRate>>20, logged>>10)
 			}
 		})
@@ -168,11 +169,36 @@ func TestALogStaysShortEnoughToCrossItsLinkInTwoSeconds(t *testing.T) {
 func TestAWideLinkShortensNoLog(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
-		for i := range 3 * maxFlushBytes / 400_000 {
+		for i := range 3 * maintenance.MaxFlushBytes / 400_000 {
 			b.must(r.send(fmt.Append(nil, i), 400_000))
 		}
-		if flushes := b.server.counters.checkpoints.Load(); flushes > 4 { // The first is early, and measures the link.
+		if flushes := b.server.shared.Counters.Checkpoints.Load(); flushes > 4 { // The first is early, and measures the link.
 			b.Errorf("%d flushes", flushes)
 		}
 	})
+}
+
+// The manager takes a range from an owner that has said so for two seconds without a break.
+func TestALogThatOnlyTricklesIsReportedAsStuck(t *testing.T) {
+	const needed, within = 2 * time.Second, 6 * time.Second
+	for _, bytes := range []int{30_000, 50_000, 100_000} {
+		withBench(t, 0, trueTime, func(b *bench) {
+			r := b.open()
+			b.must(r.send([]byte("first"), 10))
+			b.network.SetBandwidth(serverAddr, 100_000)
+			began, servedAt := time.Now(), time.Now()
+			for row := 0; time.Since(servedAt) <= needed; row++ {
+				go func() { _ = r.send(fmt.Append(nil, row), bytes) }()
+				time.Sleep(100 * time.Millisecond)
+				if r.report(false).State != partition.ReadOnly {
+					servedAt = time.Now()
+				}
+				if time.Since(began) > within {
+					b.Errorf("with rows of %d bytes it said that it served after %v", bytes, servedAt.Sub(began))
+					break
+				}
+			}
+			b.network.SetBandwidth(serverAddr, 1<<30)
+		})
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/guards"
+	"strake/internal/partition/server/maintenance"
 )
 
 // The catalog's range has forgotten a delete, and this one has not.
@@ -20,13 +22,13 @@ func TestADiscardFromBeforeARecoveryTakesNoLaterWrite(t *testing.T) {
 		}))
 		r := b.openRange(partition.Range{ID: firstRange.ID, Epoch: coordinator.RecoveryStride})
 		for version, refused := range map[uint64]bool{minVersion.Version: true, coordinator.RecoveryStride: false} {
-			if err := r.versions.check(&partition.Request{Guard: partition.Guard{Scope: minVersion.Scope, Version: version}}); (err != nil) != refused {
+			if err := r.versions.Check(&partition.Request{Guard: partition.Guard{Scope: minVersion.Scope, Version: version}}, false, new(guards.Passed)); (err != nil) != refused {
 				t.Errorf("version %d: refused is not %t", version, refused)
 			}
 		}
 		b.must(r.write(func(tx partition.Tx) { tx.Put(keys.AppendRow([]byte("table/p"), "row"), partition.Row{}) }))
-		b.must(r.maintenance.checkpoints.checkpoint(b.Context()))
-		snapshot := r.tree.Latest(b.Context())
+		b.must(r.maintenance.Checkpoints.Checkpoint(b.Context()))
+		snapshot := r.Tree.Latest(b.Context())
 		defer snapshot.Release()
 		if !snapshot.Scan(table).Next() {
 			t.Error("the row is gone")
@@ -46,7 +48,7 @@ func (r *Range) writeGuarded(ctx context.Context, key []byte, version uint64) er
 	outcome := make(chan error, 1)
 	request := partition.Request{Key: key, Guard: partition.Guard{Scope: "tables", Version: version}}
 	(&job{r: r, command: command, request: request, finished: func(err error) { outcome <- err }}).Run()
-	return awaitDurable(ctx, outcome)
+	return maintenance.AwaitDurable(ctx, outcome)
 }
 
 func TestADiscardFromBeforeALossTakesNoLaterWrite(t *testing.T) {
@@ -64,14 +66,14 @@ func TestADiscardFromBeforeALossTakesNoLaterWrite(t *testing.T) {
 			if reopened {
 				r = b.openRange(partition.Range{ID: firstRange.ID, Epoch: 2})
 			}
-			if err := r.writeGuarded(b.Context(), row, 2); err != errBelowMinVersion {
+			if err := r.writeGuarded(b.Context(), row, 2); err != guards.ErrBelowMinVersion {
 				t.Errorf("a write with an old guard said %v", err)
 			}
-			for r.writeGuarded(b.Context(), row, afterALoss) == errBaseRaised {
+			for r.writeGuarded(b.Context(), row, afterALoss) == guards.ErrBaseRaised {
 				time.Sleep(time.Millisecond)
 			}
 			r = b.openRange(partition.Range{ID: firstRange.ID, Epoch: 3})
-			snapshot := r.tree.Latest(b.Context())
+			snapshot := r.Tree.Latest(b.Context())
 			defer snapshot.Release()
 			if !snapshot.Scan(table).Next() {
 				t.Error("the row is gone")
@@ -87,7 +89,7 @@ func TestNoRowsChangeUnderTheLeastVersionOnceItHasBeenRead(t *testing.T) {
 			tx.LeastVersion()
 			b.server.raiseBase(afterALoss)
 			tx.Put(row, partition.Row{})
-		}); err != errBaseRaised {
+		}); err != guards.ErrBaseRaised {
 			t.Errorf("a write that went by the old least version said %v", err)
 		}
 
@@ -127,7 +129,7 @@ func TestNoCommandOutlastsTheRevocationOfItsCredential(t *testing.T) {
 				outcome := make(chan error, 1)
 				request := partition.Request{Key: row, Credentials: []partition.Guard{{Scope: "acme/keys", Version: version}}}
 				(&job{r: r, command: command, request: request, finished: func(err error) { outcome <- err }}).Run()
-				return awaitDurable(b.Context(), outcome)
+				return maintenance.AwaitDurable(b.Context(), outcome)
 			}
 			expectStale := func(when string, err error) {
 				if scope, stale := partition.ParseFailure(err).(partition.StaleCredential); !stale || scope != "acme/keys" {

@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/records"
 	"strake/internal/stream"
 )
 
@@ -13,17 +14,17 @@ import (
 // again the extents that rows refer to. If the manager has forgotten some, it ends the log at the last record after which
 // no row needs those, so that the range shows no blob without its bytes, and nothing that was written after one.
 func (r *Range) findForgottenBlobs() (shortened bool, err error) {
-	if !r.set.LogPredatesRecovery() {
+	if !r.Set.LogPredatesRecovery() {
 		return false, nil
 	}
-	uses := &unlistedUses{lists: r.set.Lists, last: r.commits.lastApplied(), byKey: map[string][]*extentUse{}}
-	if err := r.set.ScanLog(uses.last, uses.note); err != nil || len(uses.byKey) == 0 {
+	uses := &unlistedUses{lists: r.Set.Lists, last: r.commits.lastApplied(), byKey: map[string][]*extentUse{}}
+	if err := r.Set.ScanLog(uses.last, uses.note); err != nil || len(uses.byKey) == 0 {
 		return false, err
 	}
 	forgotten := map[stream.ExtentID]bool{}
 	for _, use := range uses.all {
 		if _, asked := forgotten[use.extent]; !asked && err == nil {
-			forgotten[use.extent], err = r.set.LinkAgain(use.extent)
+			forgotten[use.extent], err = r.Set.LinkAgain(use.extent)
 		}
 	}
 	kept := uses.lastWithout(forgotten)
@@ -31,7 +32,7 @@ func (r *Range) findForgottenBlobs() (shortened bool, err error) {
 		return false, err
 	}
 	r.logger.Warn("leaving out the writes from the first whose bytes a recovery has forgotten", "records", uses.last-kept)
-	r.set.EndLogBefore(kept + 1)
+	r.Set.EndLogBefore(kept + 1)
 	return true, nil
 }
 
@@ -50,12 +51,12 @@ type unlistedUses struct {
 }
 
 func (u *unlistedUses) note(encoded []byte) error {
-	record, err := parseRecord(encoded)
+	record, err := records.Parse(encoded)
 	if err != nil {
 		return err
 	}
 	u.last++
-	for w := range record.batch.Writes() {
+	for w := range record.Batch.Writes() {
 		u.end(string(w.Key))
 		switch w.Kind {
 		case lsm.KindDiscard:
@@ -65,7 +66,7 @@ func (u *unlistedUses) note(encoded []byte) error {
 				}
 			}
 		case lsm.KindPut:
-			row, err := parseRow(w.Value)
+			row, err := records.ParseRow(w.Value)
 			if err != nil {
 				return err
 			}

@@ -198,7 +198,7 @@ func (b *bench) readByStamps(r *Range, key []byte) (string, error) {
 	get := func(tx partition.Tx, _ partition.Request) ([]byte, error) {
 		return []byte(getting(key, time.Time{})(tx)), nil
 	}
-	nodes := r.log.ProofNodes()
+	nodes := r.Log.ProofNodes()
 	reply, _, c, err := b.sendRead(r, nodes, key, get)
 	if err != nil || c.Proof == 0 {
 		return string(reply), err

@@ -18,6 +18,7 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/partition/server/outbox"
+	"strake/internal/partition/server/records"
 	"strake/internal/wire"
 )
 
@@ -88,7 +89,7 @@ func TestALongBacklogTakesLittleMemoryAndOutlastsItsOwners(t *testing.T) {
 					}
 				}))
 				if round%2 == 0 {
-					b.must(r.maintenance.checkpoints.checkpointOnce())
+					b.must(r.maintenance.Checkpoints.CheckpointOnce())
 				}
 				if takeovers && round%3 != 0 {
 					r = b.takeOver()
@@ -172,9 +173,9 @@ func TestSplitsAndMergesPassTheOutboxOn(t *testing.T) {
 		o.Apply(batch)
 		o.Freeze()
 		o.MarkFlushed()
-		return wire.Marshal(checkpointRecord{Format: checkpointFormat, Outbox: o.InTables()})
+		return wire.Marshal(records.Checkpoint{Format: records.CheckpointFormat, Outbox: o.InTables()})
 	}
-	merged, _, err := mergeCheckpoints([][]byte{checkpointOf("acct/a"), checkpointOf("acct/z")})
+	merged, _, err := records.MergeCheckpoints([][]byte{checkpointOf("acct/a"), checkpointOf("acct/z")})
 	left, right := keys.Interval{End: []byte("acct/m")}, keys.Interval{Start: []byte("acct/m")}
 	for _, bounds := range []keys.Interval{{}, left, right} {
 		heir := outbox.New(nil, bounds, nil)

@@ -67,7 +67,7 @@ func (p *commitPipeline) overdueFor(key []byte, now partition.ClockReading) conf
 // commitRead follows the command of a read. It fails with errOvertakes if the read should run again on the latest state.
 func (p *commitPipeline) commitRead(j *job, e *effects) (disposition, error) {
 	// The versions are checked again because rows may be discarded as soon as a minimum rises.
-	if err := p.versions.check(&j.request); err != nil {
+	if err := p.versions.Check(&j.request, false, &j.passed); err != nil {
 		return answerNow, err
 	}
 	switch {

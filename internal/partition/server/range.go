@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"strake/internal/partition"
-	"strake/internal/partition/collector"
 	"strake/internal/partition/credit"
 	"strake/internal/partition/keys"
-	"strake/internal/partition/lsm"
 	"strake/internal/partition/server/conflict"
+	"strake/internal/partition/server/guards"
 	"strake/internal/partition/server/load"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/partition/server/outbox"
 	"strake/internal/partition/server/rangetime"
+	"strake/internal/partition/server/records"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
 )
@@ -28,18 +29,18 @@ type Range struct {
 	logger     *slog.Logger
 	skipGap    bool // An operator has given up whatever follows a gap in the log.
 
-	storage
+	maintenance.Storage
 
-	life        *lifecycle       // Says whether the range is opening, serving or closing.
-	queue       *requestQueue    // Keeps requests while the range changes hands.
-	writes      *writeController // Decides whether a write starts or is rejected.
-	clock       *rangetime.Clock // Issues timestamps that never go back.
-	timeStore   *timeStore       // Records the clock where the next owner will find it.
-	versions    *minVersions     // Rejects requests that rest on an outdated catalog.
-	commits     *commitPipeline  // Orders writes, and tracks which are durable.
-	active      *conflict.Writes // Keeps an overdue write from following a later request.
-	outbox      *outbox.Outbox   // Knows where the entries lie that are yet to be delivered.
-	maintenance *maintenance     // Runs flushes, compactions and garbage collection.
+	life        *lifecycle                   // Says whether the range is opening, serving or closing.
+	queue       *requestQueue                // Keeps requests while the range changes hands.
+	writes      *maintenance.WriteController // Decides whether a write starts or is rejected.
+	clock       *rangetime.Clock             // Issues timestamps that never go back.
+	timeStore   *timeStore                   // Records the clock where the next owner will find it.
+	versions    *guards.MinVersions          // Rejects requests that rest on an outdated catalog.
+	commits     *commitPipeline              // Orders writes, and tracks which are durable.
+	active      *conflict.Writes             // Keeps an overdue write from following a later request.
+	outbox      *outbox.Outbox               // Knows where the entries lie that are yet to be delivered.
+	maintenance *maintenance.Workers         // Runs flushes, compactions and garbage collection.
 
 	accounts *credit.Accounts // Guarded by the server's creditor.
 	latches  conflict.Latches
@@ -51,37 +52,28 @@ type Range struct {
 	logProbedAt     atomic.Int64               // The uptime at which probeLog last logged a record.
 }
 
-// storage is where a range keeps its data. Its fields are set while the range opens, and are constant afterwards.
-type storage struct {
-	set       *client.Set
-	log       *client.Log
-	blobs     *client.BlobWriter
-	tables    *tableStore
-	tree      *lsm.Tree
-	collector *collector.Collector
-}
-
 func newRange(s *Server, assigned partition.Range) *Range {
 	r := &Range{
 		server: s, assignment: assigned.Assignment(), bounds: assigned.Bounds,
 		logger:  s.config.Log.With("range", assigned.ID, "epoch", assigned.Epoch),
-		storage: storage{tables: newTableStore(s.config.Streams)},
+		Storage: maintenance.Storage{Tables: maintenance.NewTableStore(s.config.Streams)},
 	}
 	r.life = newLifecycle(s.ctx, r.assignment)
 	r.queue = &requestQueue{life: r.life}
-	r.writes = new(writeController)
+	r.writes = new(maintenance.WriteController)
 	r.clock = rangetime.NewClock(s.clock)
 	r.active = new(conflict.Writes)
-	r.versions = newMinVersions(assigned.Epoch)
+	r.versions = guards.New(assigned.Epoch)
 	r.outbox = outbox.New(s.config.Application.Consumers, r.bounds, s.largeLanes)
 	r.commits = newCommitPipeline(commitConfig{
-		life: r.life, clock: r.clock, versions: r.versions, outbox: r.outbox, shared: &s.resources,
+		life: r.life, clock: r.clock, versions: r.versions, outbox: r.outbox, shared: &s.shared,
 		readClock: s.readClock, uptime: s.clock.Uptime, onReadBlocked: r.watchLog,
 	})
-	r.maintenance = newMaintenance(maintenanceConfig{
-		life: r.life, storage: &r.storage, commits: r.commits, writes: r.writes, shared: &s.resources, bounds: r.bounds, logger: r.logger,
-	}, s.clock.Uptime())
-	r.timeStore = newTimeStore(r.clock, r.maintenance.checkpoints.commitMirrored, r.commits.appendTime)
+	r.maintenance = maintenance.New(maintenance.Config{
+		ID: assigned.ID, Storage: &r.Storage, Commits: r.commits, Writes: r.writes, Shared: &s.shared, Bounds: r.bounds, Logger: r.logger, FlushWanted: r.commits.flushWanted,
+		Lifetime: r.life.ctx, State: r.life.state, IsChangingHands: r.life.isChangingHands, NotOwner: r.life.notOwner,
+	})
+	r.timeStore = newTimeStore(r.clock, r.maintenance.Checkpoints.CommitMirrored, r.commits.appendTime)
 	r.accounts = s.credit.NewAccounts()
 	r.load.OnLoad = s.pacer.Wake
 	r.load.Start(s.clock.Uptime())
@@ -102,7 +94,7 @@ func (r *Range) run(prepared *standby, order partition.OpenRequest) {
 	} else {
 		r.serve()
 		r.startPumps()
-		r.maintenance.run(r.server.clock.Uptime)
+		r.maintenance.Run()
 	}
 	r.close()
 	r.outbox.Close()
@@ -110,9 +102,9 @@ func (r *Range) run(prepared *standby, order partition.OpenRequest) {
 
 // startPumps has the range's outbox deliver its entries.
 func (r *Range) startPumps() {
-	m := r.maintenance.maintenanceConfig
+	m := r.maintenance
 	r.outbox.Serve(&outbox.Host{
-		Ctx: m.ctx, Tree: r.tree, Collector: r.collector, ParseRow: parseRow, RunInternal: r.runInternal, Retry: m.retry, IsPaused: r.holdsUpDeliveries,
-		AwaitDurable: func() error { return awaitDurable(m.ctx, r.commits.whenDurable()) },
+		Ctx: m.Ctx, Tree: r.Tree, Collector: r.Collector, ParseRow: records.ParseRow, RunInternal: r.runInternal, Retry: m.Retry, IsPaused: r.holdsUpDeliveries,
+		AwaitDurable: func() error { return maintenance.AwaitDurable(m.Ctx, r.commits.whenDurable()) },
 	})
 }

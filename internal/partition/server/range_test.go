@@ -13,6 +13,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/stream"
 )
 
@@ -112,9 +113,9 @@ func TestTheCollectorNeverRevivesADiscardedRow(t *testing.T) {
 			tx.Put(key, partition.Row{Spans: []stream.Span{span}})
 			return err
 		}))
-		r.blobs.Roll()
+		r.Blobs.Roll()
 		var others errgroup.Group
-		others.Go(func() error { return r.maintenance.collections.collect(b.Context(), true) })
+		others.Go(func() error { return r.maintenance.Collections.Collect(b.Context(), true) })
 		for b.server.config.Streams.Stats().Reads == 0 { // Until it is copying the row's span.
 			time.Sleep(syncLatency / 100)
 		}
@@ -126,15 +127,15 @@ func TestTheCollectorNeverRevivesADiscardedRow(t *testing.T) {
 			})
 		})
 		synctest.Wait()
-		b.must(r.maintenance.checkpoints.checkpoint(b.Context()))
+		b.must(r.maintenance.Checkpoints.Checkpoint(b.Context()))
 		b.must(others.Wait())
 
 		_, err := r.collectNow(b.Context())
 		b.must(err)
-		snapshot := r.tree.Latest(b.Context())
+		snapshot := r.Tree.Latest(b.Context())
 		defer snapshot.Release()
-		if snapshot.Scan(container).Next() || r.collector.LiveBytes() > 0 {
-			t.Errorf("the row is still there, with %d bytes of blob data", r.collector.LiveBytes())
+		if snapshot.Scan(container).Next() || r.Collector.LiveBytes() > 0 {
+			t.Errorf("the row is still there, with %d bytes of blob data", r.Collector.LiveBytes())
 		}
 	})
 }
@@ -177,15 +178,15 @@ func TestWritesStallBeforeALogGrowsTooLongToReplay(t *testing.T) {
 		put := func(i int) error {
 			return r.write(func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: value}) })
 		}
-		b.must(r.maintenance.checkpoints.flushTurn.Acquire(b.Context())) // A flush that gets nowhere.
+		b.must(r.maintenance.Checkpoints.FlushTurn.Acquire(b.Context())) // A flush that gets nowhere.
 		written := 0
-		for written < 2*maxUnflushedBytes>>20 && put(written) == nil {
+		for written < 2*maintenance.MaxUnflushedBytes>>20 && put(written) == nil {
 			written++
 		}
-		if written < maxFlushBytes>>20 || written > 1+maxUnflushedBytes>>20 {
+		if written < maintenance.MaxFlushBytes>>20 || written > 1+maintenance.MaxUnflushedBytes>>20 {
 			t.Errorf("writes stalled after %d MiB", written)
 		}
-		r.maintenance.checkpoints.flushTurn.Release()
+		r.maintenance.Checkpoints.FlushTurn.Release()
 		time.Sleep(time.Second)
 		b.must(put(written))
 	})

@@ -22,7 +22,7 @@ const (
 
 // releaseProgress is a count that rises while a closing range gets anywhere, with its log or with its flush.
 func (r *Range) releaseProgress() int64 {
-	return 1 + int64(r.commits.lastDurable()) + r.maintenance.checkpoints.storedBytes.Load()
+	return 1 + int64(r.commits.lastDurable()) + r.maintenance.Checkpoints.StoredBytes.Load()
 }
 
 // watchRelease ends a closing range that has made no progress for releaseTimeout, or whose requests can wait no longer.
@@ -43,13 +43,13 @@ func (r *Range) watchRelease() {
 func (r *Range) flushInTime() (finished bool, err error) {
 	ctx, cancel := context.WithCancel(r.life.ctx)
 	defer cancel()
-	checkpoints, ended := r.maintenance.checkpoints, make(chan error, 1)
-	began, storedBefore := time.Now(), checkpoints.storedBytes.Load()
-	go func() { ended <- withSlot(ctx, checkpoints.flushTurn, func() error { return checkpoints.flush(ctx) }) }()
+	checkpoints, ended := r.maintenance.Checkpoints, make(chan error, 1)
+	began, storedBefore := time.Now(), checkpoints.StoredBytes.Load()
+	go func() { ended <- checkpoints.FlushInTurn(ctx) }()
 	var history []int64 // What had been stored at each look.
-	for logBytes := r.commits.unflushedWrites().logBytes(); ; {
+	for logBytes := r.commits.Unflushed().LogBytes(); ; {
 		err, finished = wait.Within(context.Background(), ended, releaseLookInterval)
-		elapsed, stored := time.Since(began), checkpoints.storedBytes.Load()-storedBefore
+		elapsed, stored := time.Since(began), checkpoints.StoredBytes.Load()-storedBefore
 		keepsPace := float64(stored)*releaseTimeout.Seconds() >= float64(logBytes)*elapsed.Seconds()
 		history = append(history, stored)
 		hasSlowed := hasLostPace(history, logBytes, releaseTimeout-elapsed) && (elapsed >= lastFlushTrial || r.server.config.isFoundSlow())

@@ -41,7 +41,7 @@ func (p *commitPipeline) resolve(write partition.InDoubtWrite) (attempts.Finding
 	return finding, ok && finding.Sequence <= p.durable
 }
 
-func (p *commitPipeline) trimAttempts() {
+func (p *commitPipeline) TrimAttempts() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.attempts.Trim(p.readClock().Uptime)

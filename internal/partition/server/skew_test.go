@@ -15,7 +15,7 @@ func TestATenantsRowsExpireByItsOwnRunTimeUnderAnyOwner(t *testing.T) {
 			r, key := b.open(), []byte("acct/row")
 			earlier := partition.Skew{}.Then(24 * time.Hour)
 			for _, skew := range []partition.Skew{earlier.Then(by), earlier} {
-				b.must(r.write(func(tx partition.Tx) { tx.RaiseMinVersion(skew.Guard("acct")) }))
+				b.must(r.write(func(tx partition.Tx) { tx.RaiseMinVersion(partition.Skews.Guard("acct", skew)) }))
 			}
 			b.must(r.runInternal("put", key, func(tx partition.Tx) error {
 				if off := tx.RunTime().Sub(tx.Now()); off != by || tx.RunTime().Sub(tx.LeastRunTime()).Abs() > time.Second {
@@ -24,7 +24,7 @@ func TestATenantsRowsExpireByItsOwnRunTimeUnderAnyOwner(t *testing.T) {
 				tx.Put(key, partition.Row{ExpiresAt: tx.TimerStart().Add(time.Minute)})
 				return nil
 			}))
-			b.must(r.maintenance.checkpoints.checkpointOnce())
+			b.must(r.maintenance.Checkpoints.CheckpointOnce())
 			b.takeOver()
 			for want := range int64(2) {
 				if time.Sleep(50 * time.Second); expiries.Load() != want {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/stream"
 )
 
@@ -44,7 +45,7 @@ func TestSnapshotsOfManyRangesDoNotHoldUpAFlush(t *testing.T) {
 			left.Go(func() { _, err := r.snapshot(b.Context()); taken <- err })
 		}
 		time.Sleep(10 * syncLatency)
-		for busy.commits.flushWanted.Notify(); busy.tree.Stats().Runs == 0; {
+		for busy.commits.flushWanted.Notify(); busy.Tree.Stats().Runs == 0; {
 			time.Sleep(syncLatency)
 		}
 		if len(taken) > len(others)/4 {
@@ -60,53 +61,53 @@ func TestSnapshotsOfManyRangesDoNotHoldUpAFlush(t *testing.T) {
 // Tiny tables make the compactions long.
 func TestLongCompactionsDoNotStallAnotherRange(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
-		small, large := b.open(), b.openMore(maxCompactions)
+		small, large := b.open(), b.openMore(maintenance.MaxCompactions)
 		for _, r := range large {
-			b.must(r.maintenance.compactions.turn.Acquire(b.Context()))
+			b.must(r.maintenance.Compactions.Turn.Acquire(b.Context()))
 			for range 8 {
 				b.must(r.write(putRandomRows(1000)))
-				b.must(r.maintenance.checkpoints.rollAndCheckpoint())
+				b.must(r.maintenance.Checkpoints.RollAndCheckpoint())
 			}
 		}
-		time.Sleep(compactionHorizon) // They have the slots by now.
+		time.Sleep(maintenance.CompactionHorizon) // They have the slots by now.
 		for _, r := range large {
-			r.maintenance.compactions.turn.Release()
+			r.maintenance.Compactions.Turn.Release()
 		}
-		for i := range 2 * maxRuns {
+		for i := range 2 * maintenance.MaxRuns {
 			b.writeSoon(small, func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: []byte("v")}) })
-			b.must(small.maintenance.checkpoints.rollAndCheckpoint())
+			b.must(small.maintenance.Checkpoints.RollAndCheckpoint())
 		}
 		for _, r := range large {
-			if !r.maintenance.compactions.due.Load() {
+			if !r.maintenance.Compactions.Due.Load() {
 				t.Fatal("a compaction ended too soon to show anything")
 			}
 		}
 		for _, r := range large {
-			for r.maintenance.compactions.due.Load() { // One that has given way goes on.
+			for r.maintenance.Compactions.Due.Load() { // One that has given way goes on.
 				time.Sleep(time.Second)
 			}
 		}
-	}, func(s *Server) { s.budget.tableBytes = 4 << 10 })
+	}, func(s *Server) { s.shared.Budget.TableBytes = 4 << 10 })
 }
 
 // An operator's compaction has the range's turn, and no slot.
 func TestCompactionsThatWaitForTheirTurnHoldNoSlot(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		small := b.open()
-		for _, r := range b.openMore(maxCompactions) {
-			b.must(r.maintenance.compactions.turn.Acquire(b.Context()))
-			defer r.maintenance.compactions.turn.Release()
+		for _, r := range b.openMore(maintenance.MaxCompactions) {
+			b.must(r.maintenance.Compactions.Turn.Acquire(b.Context()))
+			defer r.maintenance.Compactions.Turn.Release()
 			for range 8 {
 				b.must(r.write(putRandomRows(10)))
-				b.must(r.maintenance.checkpoints.rollAndCheckpoint())
+				b.must(r.maintenance.Checkpoints.RollAndCheckpoint())
 			}
-			if time.Sleep(compactionHorizon); !r.maintenance.compactions.due.Load() {
+			if time.Sleep(maintenance.CompactionHorizon); !r.maintenance.Compactions.Due.Load() {
 				t.Fatal("no compaction is waiting")
 			}
 		}
-		for i := range 2 * maxRuns {
+		for i := range 2 * maintenance.MaxRuns {
 			b.writeSoon(small, func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: []byte("v")}) })
-			b.must(small.maintenance.checkpoints.rollAndCheckpoint())
+			b.must(small.maintenance.Checkpoints.RollAndCheckpoint())
 		}
 	})
 }
@@ -169,7 +170,7 @@ func TestEveryCollectionAheadOfASnapshotGivesWay(t *testing.T) {
 		ctx, cancel := context.WithTimeout(b.Context(), 2*time.Minute)
 		defer cancel()
 		for range 2 {
-			queued.Go(func() { _ = r.maintenance.collections.collect(ctx, true) })
+			queued.Go(func() { _ = r.maintenance.Collections.Collect(ctx, true) })
 		}
 		time.Sleep(time.Second)
 		_, err := r.snapshot(ctx)

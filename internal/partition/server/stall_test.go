@@ -7,14 +7,15 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/maintenance"
 )
 
 // writeSoon fails unless a write is taken well before the range would be flushed for being idle.
 func (b *bench) writeSoon(r *Range, change func(partition.Tx)) {
 	b.Helper()
 	for began := time.Now(); r.write(change) != nil; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > 2*tickInterval {
-			b.Fatalf("writes are still stalled, with %+v", r.tree.Stats())
+		if time.Since(began) > 2*maintenance.TickInterval {
+			b.Fatalf("writes are still stalled, with %+v", r.Tree.Stats())
 		}
 	}
 }
@@ -29,7 +30,7 @@ func discardMany(tx partition.Tx) {
 func TestWritesThatTakeMuchMemoryAndLittleLogAreFlushedInTime(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
-		for range 2 * maxUnflushedBytes >> 20 {
+		for range 2 * maintenance.MaxUnflushedBytes >> 20 {
 			b.writeSoon(r, discardMany)
 		}
 	})
@@ -41,11 +42,11 @@ func TestMemoryThatStandbysHoldIsMadeUpForByFlushes(t *testing.T) {
 		for range 8 {
 			b.writeSoon(r, discardMany)
 		}
-		holder.bytes.Store(b.server.budget.memtableBytes - 4<<20)
+		holder.bytes.Store(b.server.shared.Budget.MemtableBytes - 4<<20)
 		b.server.mu.Lock()
 		b.server.standbys[partition.Assignment{}] = holder
 		b.server.mu.Unlock()
-		time.Sleep(tickInterval)
+		time.Sleep(maintenance.TickInterval)
 		b.writeSoon(r, discardMany)
 	})
 }
@@ -53,9 +54,9 @@ func TestMemoryThatStandbysHoldIsMadeUpForByFlushes(t *testing.T) {
 func TestRangeThatHasJustOpenedCompactsBeforeItsRunsStallIt(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
-		for i := range 2 * maxRuns {
+		for i := range 2 * maintenance.MaxRuns {
 			b.writeSoon(r, func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: []byte("v")}) })
-			b.must(r.maintenance.checkpoints.rollAndCheckpoint())
+			b.must(r.maintenance.Checkpoints.RollAndCheckpoint())
 		}
 	})
 }

@@ -86,7 +86,7 @@ func (b *standby) run(ctx context.Context) {
 		err = r.restore(preview.Roots)
 	}
 	if err == nil {
-		go r.tree.Warm(ctx) // The takeover tries again, and reports any failure.
+		go r.Tree.Warm(ctx) // The takeover tries again, and reports any failure.
 		err = preview.Replay(r.commits.lastApplied(), b.replay)
 	}
 	if err != nil {
@@ -97,7 +97,7 @@ func (b *standby) run(ctx context.Context) {
 }
 
 func (b *standby) replay(encoded []byte) error {
-	if s := b.r.server; s.budget.isTight(s.memtableBytes.Load()) {
+	if b.r.server.shared.IsTight() {
 		return errNoMemoryToStandBy
 	}
 	b.bytes.Add(int64(len(encoded)))

@@ -20,12 +20,12 @@ func TestAStandbyMissesNoWriteAndReadsNoneTwice(t *testing.T) {
 		"the owner has stopped": {func(*bench, *Range) {}, 2, true},
 		"it writes on":          {func(b *bench, old *Range) { put(b, old, "c") }, 3, true},
 		"it turns to other extents": {func(b *bench, old *Range) {
-			b.must(old.log.Roll(b.Context()))
+			b.must(old.Log.Roll(b.Context()))
 			put(b, old, "c")
 		}, 3, true},
 		"it drops the log that was read": {func(b *bench, old *Range) {
 			put(b, old, "c")
-			b.must(old.maintenance.checkpoints.rollAndCheckpoint())
+			b.must(old.maintenance.Checkpoints.RollAndCheckpoint())
 			put(b, old, "d")
 		}, 4, false},
 		"the standby has been dismissed": {func(*bench, *Range) { time.Sleep(partition.StandbyLife) }, 2, false},
@@ -45,18 +45,18 @@ func TestAStandbyMissesNoWriteAndReadsNoneTwice(t *testing.T) {
 				if standby.r.commits.lastApplied() != 2 {
 					t.Errorf("the standby has replayed %d records of 2", standby.r.commits.lastApplied())
 				}
-				tree := standby.r.tree
+				tree := standby.r.Tree
 				tc.meanwhile(b, old)
 
 				r := b.openRange(next)
-				snapshot := r.tree.Latest(b.Context())
+				snapshot := r.Tree.Latest(b.Context())
 				defer snapshot.Release()
 				rows := 0
 				for scan := snapshot.Scan(keys.Interval{}); scan.Next(); {
 					rows++
 				}
-				if rows != tc.wantRows || r.commits.lastApplied() != uint64(rows) || (r.tree == tree) != tc.resumed {
-					t.Errorf("it has %d rows from %d records, and resumed is %t", rows, r.commits.lastApplied(), r.tree == tree)
+				if rows != tc.wantRows || r.commits.lastApplied() != uint64(rows) || (r.Tree == tree) != tc.resumed {
+					t.Errorf("it has %d rows from %d records, and resumed is %t", rows, r.commits.lastApplied(), r.Tree == tree)
 				}
 			})
 		})

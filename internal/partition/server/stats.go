@@ -29,30 +29,24 @@ type Stats struct {
 	FlushedBytes, CompactedBytes, BlobBytes, CollectedBytes int64
 }
 
-type counters struct {
-	commands, stalled                     atomic.Int64
-	checkpoints, compactions, collections atomic.Int64
-	flushedBytes, compactedBytes          atomic.Int64
-	blobBytes, collectedBytes             atomic.Int64
-	loggedBytes, waitedWrites             atomic.Int64
-}
+type counters struct{ commands, stalled, waitedWrites, blobBytes atomic.Int64 }
 
 // Stats returns the server's present state.
 func (s *Server) Stats() Stats {
-	n := &s.counters
+	n, work := &s.counters, &s.shared.Counters
 	stats := Stats{
 		Ranges: len(s.allRanges()), MemoryBudgetBytes: s.config.MemoryBytes,
-		MemtableBytes: s.memtableBytes.Load(), CacheBytes: s.cache.Bytes(),
+		MemtableBytes: s.shared.MemtableBytes.Load(), CacheBytes: s.shared.Cache.Bytes(),
 		Commands: n.commands.Load(), Stalled: n.stalled.Load(), WaitedWrites: n.waitedWrites.Load(),
-		Checkpoints: n.checkpoints.Load(), Compactions: n.compactions.Load(), Collections: n.collections.Load(),
-		FlushedBytes: n.flushedBytes.Load(), CompactedBytes: n.compactedBytes.Load(), BlobBytes: n.blobBytes.Load(), CollectedBytes: n.collectedBytes.Load(),
+		Checkpoints: work.Checkpoints.Load(), Compactions: work.Compactions.Load(), Collections: work.Collections.Load(),
+		FlushedBytes: work.FlushedBytes.Load(), CompactedBytes: work.CompactedBytes.Load(), BlobBytes: n.blobBytes.Load(), CollectedBytes: work.CollectedBytes.Load(),
 	}
 	for _, r := range s.allRanges() {
 		if r.life.isOpen() {
-			runs := r.tree.Stats().Runs
-			stats.RetainedLogBytes += r.tree.Stats().RetainedBytes
+			runs := r.Tree.Stats().Runs
+			stats.RetainedLogBytes += r.Tree.Stats().RetainedBytes
 			stats.Runs, stats.MostRuns = stats.Runs+runs, max(stats.MostRuns, runs)
-			stats.CompactionDebtBytes += r.tree.CompactionDebt(r.maintenance.compactions.mode(s.clock.Uptime()))
+			stats.CompactionDebtBytes += r.maintenance.CompactionDebt()
 		}
 	}
 	return stats
@@ -64,7 +58,7 @@ func (s *Server) Backlogs() (backlogs []partition.Backlog) {
 	for _, r := range s.allRanges() {
 		if r.life.isServing() {
 			backlogs = r.outbox.AppendBacklogs(backlogs, func() rangetime.Ticks { return r.clock.ForRead(s.clock.Uptime()).Timestamp() })
-			backlogs = r.versions.appendRoles(backlogs, r.bounds)
+			backlogs = r.appendRoles(backlogs)
 		}
 	}
 	slices.SortFunc(backlogs, func(a, b partition.Backlog) int { return cmp.Compare(b.Age, a.Age) })

@@ -43,7 +43,10 @@ func newTimeStore(clock *rangetime.Clock, commitCheckpoint func(context.Context)
 func (s *timeStore) store(ctx context.Context, moment rangetime.Ticks) bool {
 	ctx, cancel := context.WithTimeout(ctx, maxStoreWait)
 	defer cancel()
-	_ = withSlot(ctx, s.turn, func() error { return s.storePresent(ctx, moment) })
+	if s.turn.Acquire(ctx) == nil {
+		_ = s.storePresent(ctx, moment)
+		s.turn.Release()
+	}
 	return s.clock.HasStored(moment)
 }
 
@@ -82,9 +85,9 @@ func (s *timeStore) storeInCheckpoint(ctx context.Context) error {
 func (j *job) answerOnceStored() {
 	r := j.r
 	switch {
-	case r.timeStore.store(r.maintenance.ctx, j.dependsOn):
+	case r.timeStore.store(r.maintenance.Ctx, j.dependsOn):
 		j.answerIfOwner()
-	case r.maintenance.ctx.Err() != nil:
+	case r.maintenance.Ctx.Err() != nil:
 		j.fail(r.life.notOwner())
 	default:
 		j.fail(errTimeNotStored)

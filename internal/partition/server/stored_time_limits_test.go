@@ -50,8 +50,8 @@ func TestAWaitForTheMirrorOutlastsAChangeOfLeader(t *testing.T) {
 			b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) }))
 			b.network.Isolate("b")
 			b.network.Isolate("c")
-			b.must(r.maintenance.checkpoints.commitWith(b.Context(), r.set.Commit))
-			go func() { mirrored <- r.set.AwaitMirror(b.Context()) }()
+			b.must(r.maintenance.Checkpoints.CommitWith(b.Context(), r.Set.Commit))
+			go func() { mirrored <- r.Set.AwaitMirror(b.Context()) }()
 			time.Sleep(after)
 			b.newTerm()
 			if time.Sleep(10 * time.Second); len(mirrored) > 0 {

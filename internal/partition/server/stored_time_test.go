@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/server/rangetime"
+	"strake/internal/partition/server/records"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -94,11 +95,11 @@ func TestALeaseIsNotShownAsOverWhileARebuildWouldForgetTheTime(t *testing.T) {
 		if err := show(); rpc.CodeOf(err) != rpc.Unavailable {
 			t.Errorf("the read got %v", err)
 		}
-		b.must(r.maintenance.checkpoints.commitWith(b.Context(), func(encoded []byte, drop []stream.ExtentID) error {
-			if next, _, err := mergeCheckpoints([][]byte{encoded}); err != nil || next.Stored >= rangetime.TicksOf(leaseEnds) {
+		b.must(r.maintenance.Checkpoints.CommitWith(b.Context(), func(encoded []byte, drop []stream.ExtentID) error {
+			if next, _, err := records.MergeCheckpoints([][]byte{encoded}); err != nil || next.Stored >= rangetime.TicksOf(leaseEnds) {
 				t.Errorf("a next owner would rely on %v: %v", next.Stored.Time(), err)
 			}
-			return r.set.Commit(encoded, drop) // The wait for the mirror has not held it up.
+			return r.Set.Commit(encoded, drop) // The wait for the mirror has not held it up.
 		}))
 		if err := show(); rpc.CodeOf(err) != rpc.Unavailable {
 			t.Errorf("after an ordinary commit, the read got %v", err)
@@ -114,9 +115,9 @@ func TestANextOwnerReliesOnlyOnATimeThatARebuildWouldKeep(t *testing.T) {
 		r := b.open()
 		b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) }))
 		written := r.clock.LastWritten()
-		b.must(r.maintenance.checkpoints.checkpoint(b.Context()))
+		b.must(r.maintenance.Checkpoints.Checkpoint(b.Context()))
 		r.clock.Advance(written + rangetime.TicksPerSecond)
-		b.must(r.maintenance.checkpoints.commitWith(b.Context(), r.set.Commit))
+		b.must(r.maintenance.Checkpoints.CommitWith(b.Context(), r.Set.Commit))
 		r.life.end(errExpired)
 		time.Sleep(5 * time.Second)
 		next := b.openRange(partition.Range{ID: firstRange.ID, Epoch: r.assignment.Epoch + 1})

@@ -9,6 +9,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/clustertime"
 	"strake/internal/partition/server/rangetime"
+	"strake/internal/partition/server/records"
 	"strake/internal/rpc"
 	"strake/internal/wire"
 )
@@ -61,18 +62,18 @@ func TestARecordHasAnOffsetOnlyIfItIsNotZero(t *testing.T) {
 		0:  wire.AppendUint(nil, run), // As in format 6.
 		-5: {0x80, 0x80, 0xba, 0x89, 0x8f, 0xad, 0x99, 0x9e, 0x40, 0x09},
 	} {
-		encoded := appendMoment(nil, rangetime.Moment{Run: run, Offset: offset})
+		encoded := records.AppendMoment(nil, rangetime.Moment{Run: run, Offset: offset})
 		r := wire.NewReader(encoded)
-		if got := readMoment(&r); string(encoded) != string(want) || got != (rangetime.Moment{Run: run, Offset: offset}) || r.Len() != 0 {
+		if got := records.ReadMoment(&r); string(encoded) != string(want) || got != (rangetime.Moment{Run: run, Offset: offset}) || r.Len() != 0 {
 			t.Errorf("an offset of %d is encoded as %#v, and read as %v", offset, encoded, got)
 		}
 	}
 }
 
 func TestAMergeKeepsTheLaterOfEachTime(t *testing.T) {
-	merged, _, err := mergeCheckpoints([][]byte{
-		wire.Marshal(checkpointRecord{Format: checkpointFormat, Clock: 100, Offset: 900}),
-		wire.Marshal(checkpointRecord{Format: checkpointFormat, Clock: 300, Offset: -50}),
+	merged, _, err := records.MergeCheckpoints([][]byte{
+		wire.Marshal(records.Checkpoint{Format: records.CheckpointFormat, Clock: 100, Offset: 900}),
+		wire.Marshal(records.Checkpoint{Format: records.CheckpointFormat, Clock: 300, Offset: -50}),
 	})
 	if err != nil || merged.Clock != 300 || merged.Offset != 700 {
 		t.Errorf("got %+v, %v", merged, err)

@@ -13,6 +13,7 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/partition/lsm/sstable"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/stream"
 )
 
@@ -50,32 +51,32 @@ func TestACompactionThatKeepsFailingFreesItsTablesAndIsReported(t *testing.T) {
 					tx.Put(fmt.Appendf(nil, "acct/%02d", n), partition.Row{Value: value})
 				}
 			}))
-			b.must(r.maintenance.checkpoints.checkpointOnce())
+			b.must(r.maintenance.Checkpoints.CheckpointOnce())
 		}
 		// A second compactor of the same range works on a copy of its tree, whose last table is flawed.
-		b.must(r.maintenance.compactions.turn.Acquire(b.Context()))
-		before, store := r.tree.Checkpoint(), &flawedStore{Store: r.tables}
+		b.must(r.maintenance.Compactions.Turn.Acquire(b.Context()))
+		before, store := r.Tree.Checkpoint(), &flawedStore{Store: r.Tables}
 		store.table.Store(uint64(slices.Max(before.Tables)))
-		config, storage := *r.maintenance.maintenanceConfig, r.storage
+		config, storage := *r.maintenance.Config, r.Storage
 		tree, err := lsm.Open(lsm.Config{Store: store, Cache: lsm.NewCache(0), TableBytes: 16 << 10}, before.Manifest)
 		b.must(err)
-		storage.tree, config.storage = tree, &storage
-		flawed := newCompactor(&config, r.maintenance.checkpoints.commit, 0)
-		r.maintenance.compactions.start() // It waits for its turn, and so drops nothing meanwhile.
-		go flawed.retry("compacting", flawed.compactEverything)
+		storage.Tree, config.Storage = tree, &storage
+		flawed := maintenance.NewCompactor(&config, r.maintenance.Checkpoints.Commit, 0)
+		r.maintenance.Compactions.Start() // It waits for its turn, and so drops nothing meanwhile.
+		go flawed.Retry("compacting", flawed.CompactEverything)
 
 		time.Sleep(3 * time.Minute)
-		if tables := len(r.set.Extents(stream.Rows)); tables > 3*len(before.Tables) || b.server.counters.compactedBytes.Load() == 0 {
+		if tables := len(r.Set.Extents(stream.Rows)); tables > 3*len(before.Tables) || b.server.shared.Counters.CompactedBytes.Load() == 0 {
 			t.Errorf("the range has %d tables, and needs %d", tables, len(before.Tables))
 		}
 		b.expectTroubles("compacting")
-	}, func(s *Server) { s.budget.tableBytes = 16 << 10 })
+	}, func(s *Server) { s.shared.Budget.TableBytes = 16 << 10 })
 }
 
 func TestARangeIsReportedForAsLongAsItHasUnreadableRows(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r, key := b.open(), keys.AppendRow([]byte("acct/p"), "r")
-		b.must(r.write(func(t partition.Tx) { t.(*tx).record.batch.Put(key, []byte{0xff}) }))
+		b.must(r.write(func(t partition.Tx) { t.(*tx).record.Batch.Put(key, []byte{0xff}) }))
 		b.expectTroubles()
 		if r.write(func(tx partition.Tx) { _, _, _ = tx.Get(key) }) == nil {
 			t.Error("a malformed row was read")

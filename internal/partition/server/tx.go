@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,8 +15,11 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/partition/server/conflict"
+	"strake/internal/partition/server/guards"
 	"strake/internal/partition/server/load"
 	"strake/internal/partition/server/rangetime"
+	"strake/internal/partition/server/records"
+	"strake/internal/partition/server/sites"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -37,14 +39,14 @@ type tx struct {
 
 	r     *Range
 	job   *job
-	drops uint64 // What its set's Drops said as it began.
-	skews *skews // Likewise.
+	drops uint64       // What its set's Drops said as it began.
+	skews *sites.Skews // Likewise.
 
 	uptime time.Duration // The server's, when the command took its time.
 
 	latched  []uint64 // Hashes of the names that it has locked.
 	snapshot lsm.Snapshot
-	lenders  lenders
+	lenders  sites.Lenders
 	viewing  bool // The snapshot has been taken.
 
 	inTime      conflict.Overlap // Of a read that only the manager has confirmed, with the writes that were in time as it began.
@@ -54,18 +56,19 @@ type tx struct {
 	scan       *cursor       // Its last, if any.
 	reserved   int           // Bytes of memory.
 	sliceBegan time.Duration // When it last got a processor.
+	coldSince  time.Duration // When it first waited for a table, or zero.
 	failure    error         // A broken rule, or a read that the command must not mistake for an absent row.
 }
 
 func beginTx(j *job, now time.Duration) *tx {
 	t := j.r.server.spareTxs.Get().(*tx)
 	t.r, t.job, t.sliceBegan = j.r, j, now
-	t.drops, t.skews = j.r.set.Drops(), j.r.versions.skews.Load()
+	t.drops, t.skews = j.r.Set.Drops(), j.r.versions.Skews.Load()
 	if j.command.Effect == partition.Reads {
 		t.beginRead()
 		return t
 	}
-	t.standings = j.r.versions.standings.Load()
+	t.siteRoles = j.r.versions.SiteRoles.Load()
 	return t
 }
 
@@ -88,13 +91,13 @@ func (t *tx) finish() {
 	if t.viewing {
 		t.snapshot.Release()
 	}
-	batch := t.record.batch[:0]
+	batch := t.record.Batch[:0]
 	if cap(batch) > maxKeptBatchBytes {
 		batch = nil
 	}
 	spare := &t.r.server.spareTxs
 	*t = tx{
-		effects: effects{record: record{batch: batch}, blobUse: collector.Write{Extents: t.blobUse.Extents[:0]}, scratch: t.scratch},
+		effects: effects{record: records.Record{Batch: batch}, blobUse: collector.Write{Extents: t.blobUse.Extents[:0]}, scratch: t.scratch},
 		turn:    t.turn, abridged: t.abridged, latched: t.latched[:0],
 	}
 	spare.Put(t)
@@ -143,9 +146,9 @@ func (t *tx) view() *lsm.Snapshot {
 	if !t.viewing {
 		ctx := &txContext{t.r.life.ctx, t}
 		if t.job.command.Effect == partition.Reads && !t.job.seesLatest {
-			t.snapshot = t.r.tree.Durable(ctx)
+			t.snapshot = t.r.Tree.Durable(ctx)
 		} else {
-			t.snapshot = t.r.tree.Latest(ctx)
+			t.snapshot = t.r.Tree.Latest(ctx)
 		}
 		t.viewing, t.seen = true, t.snapshot.Seq()
 	}
@@ -159,7 +162,7 @@ func (t *tx) DateAfter(date time.Time) {
 	t.at = rangetime.Moment{}
 }
 
-func (t *tx) RunTime() time.Time { return t.now().Run.Time().Add(t.skews.at(t.job.request.Key)) }
+func (t *tx) RunTime() time.Time { return t.now().Run.Time().Add(t.skews.At(t.job.request.Key)) }
 
 func (t *tx) TimerStart() time.Time {
 	run := t.now().Run
@@ -170,7 +173,7 @@ func (t *tx) TimerStart() time.Time {
 			_ = t.note(err)
 		}
 	}
-	return max(run, t.timer.latest).Time().Add(t.skews.at(t.job.request.Key))
+	return max(run, t.timer.latest).Time().Add(t.skews.At(t.job.request.Key))
 }
 
 func (t *tx) Present() (time.Time, time.Duration) {
@@ -203,7 +206,7 @@ func (t *tx) now() rangetime.Moment {
 }
 
 func (t *tx) DependOn(end time.Time) {
-	at := rangetime.TicksOf(t.skews.inClusterTime(t.job.request.Key, end))
+	at := rangetime.TicksOf(t.skews.InClusterTime(t.job.request.Key, end))
 	if at != 0 && !t.job.isInternal() && at <= t.now().Run {
 		t.dependsOn = max(t.dependsOn, at)
 	}
@@ -246,7 +249,7 @@ func (t *tx) Get(key []byte) (partition.Row, bool, error) {
 }
 
 func (t *tx) parse(key, stored []byte) (partition.Row, error) {
-	row, err := parseRow(stored)
+	row, err := records.ParseRow(stored)
 	t.noteSpans(key, row.Spans)
 	t.blobUse.BlobsTouched = t.blobUse.BlobsTouched || len(row.Spans) > 0
 	return row, t.note(err)
@@ -256,7 +259,7 @@ func (t *tx) parse(key, stored []byte) (partition.Row, error) {
 func (t *tx) note(err error) error {
 	if err != nil && t.failure == nil {
 		t.failure = err
-		t.r.maintenance.troubles.noteRead(err)
+		t.r.maintenance.Troubles.NoteRead(err)
 	}
 	return err
 }
@@ -273,30 +276,30 @@ func (t *tx) Put(key []byte, row partition.Row) {
 	if !t.mayWrite(key) {
 		return
 	}
-	t.scratch = appendRowHead(t.scratch[:0], row)
-	t.record.batch.Put(key, t.scratch, row.Value)
-	t.r.server.values.count(t.scratch, row.Value)
-	t.record.nextExpiry = rangetime.Earliest(t.record.nextExpiry, rangetime.TicksOf(t.skews.inClusterTime(key, row.ExpiresAt)))
+	t.scratch = records.AppendRowHead(t.scratch[:0], row)
+	t.record.Batch.Put(key, t.scratch, row.Value)
+	t.r.server.shared.CountRow(t.scratch, row.Value)
+	t.record.NextExpiry = rangetime.Earliest(t.record.NextExpiry, rangetime.TicksOf(t.skews.InClusterTime(key, row.ExpiresAt)))
 	for _, span := range row.Spans {
 		t.blobUse.SpanBytes += stream.StoredBytes(span.Length)
 		if n := len(t.blobUse.Extents); n == 0 || t.blobUse.Extents[n-1] != span.Extent {
 			t.blobUse.Extents = append(t.blobUse.Extents, span.Extent)
 		}
 	}
-	if len(t.record.batch) > partition.MaxWriteBytes {
+	if len(t.record.Batch) > partition.MaxWriteBytes {
 		t.breach("it writes too much at once")
 	}
 }
 
 func (t *tx) Delete(key []byte) {
 	if t.mayWrite(key) {
-		t.record.batch.Delete(key)
+		t.record.Batch.Delete(key)
 	}
 }
 
 func (t *tx) Emit(boundary []byte, channel partition.Channel, value []byte) {
 	if t.mayWrite(boundary) {
-		t.emitted = append(t.emitted, emission{bytes.Clone(boundary), channel, append(appendRowHead(nil, partition.Row{}), value...)})
+		t.emitted = append(t.emitted, emission{bytes.Clone(boundary), channel, append(records.AppendRowHead(nil, partition.Row{}), value...)})
 	}
 }
 
@@ -306,7 +309,7 @@ func (t *tx) HasEntries(within keys.Interval) bool { return t.r.outbox.Overlaps(
 
 func (t *tx) mayWrite(key []byte) bool {
 	t.usage.RowsWritten++
-	t.record.touchesOutbox = t.record.touchesOutbox || partition.IsEntryKey(key)
+	t.record.TouchesOutbox = t.record.TouchesOutbox || partition.IsEntryKey(key)
 	t.spansKeys = t.spansKeys || !t.isOwnKey(key)
 	if t.job.command.Effect == partition.Reads || !t.r.bounds.Contains(key) {
 		t.breach("it may not write that key")
@@ -318,28 +321,28 @@ func (t *tx) Discard(within keys.Interval) {
 	within = within.Intersect(t.r.bounds)
 	if !within.Empty() && t.mayWrite(within.Start) {
 		t.spansKeys = t.spansKeys || !t.isWithinOwnKey(within)
-		t.record.batch.Discard(within)
-		t.record.mayDiscard = true
+		t.record.Batch.Discard(within)
+		t.record.MayDiscard = true
 		t.blobUse.Discarded = append(t.blobUse.Discarded, keys.Interval{Start: bytes.Clone(within.Start), End: bytes.Clone(within.End)})
 		t.blobUse.BlobsTouched = true
 	}
 }
 
 func (t *tx) RaiseMinVersion(minimum partition.Guard) {
-	if t.record.minVersion.Scope != "" {
+	if t.record.MinVersion.Scope != "" {
 		t.breach("it raises two minimum versions")
 	} else if t.mayWrite(t.r.bounds.Start) {
-		t.record.minVersion = minimum
-		ofSites := strings.HasPrefix(minimum.Scope, partition.StandingScope) || strings.HasPrefix(minimum.Scope, partition.SkewScope)
-		if ofSites && minimum.Version > t.r.versions.byScope().of(minimum.Scope) {
-			t.record.nextExpiry = t.now().Run // The collector has passed over the rows that expired while this site took no writes, or gone by another skew.
+		t.record.MinVersion = minimum
+		ofSites := partition.SiteRoles.Has(minimum) || partition.Skews.Has(minimum)
+		if ofSites && minimum.Version > t.r.versions.ByScope().Of(minimum.Scope) {
+			t.record.NextExpiry = t.now().Run // The collector has passed over the rows that expired while this site took no writes, or gone by another skew.
 		}
 	}
 }
 
 func (t *tx) RaiseMinVersionFor(minimum partition.Guard, prefix []byte) {
 	t.RaiseMinVersion(minimum)
-	t.record.raisedFor = string(resourceIn(minimum.Scope, prefix))
+	t.record.RaisedFor = string(guards.ResourceIn(minimum.Scope, prefix))
 }
 
 func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
@@ -350,15 +353,15 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 	if err := t.detachForDisk(); err != nil {
 		return stream.Span{}, err
 	}
-	span, err := t.r.blobs.WriteForRequest(t.r.life.ctx, data)
+	span, err := t.r.Blobs.WriteForRequest(t.r.life.ctx, data)
 	t.r.server.counters.blobBytes.Add(span.Length)
-	t.r.collector.Touch() // Whatever becomes of the command, these bytes may be garbage.
+	t.r.Collector.Touch() // Whatever becomes of the command, these bytes may be garbage.
 	return span, err
 }
 
 func (t *tx) Format() *format.Gate { return t.r.server.config.Format }
 
-func (t *tx) BlobSpaceIsShort() bool { return t.r.blobs.SpaceIsShort() }
+func (t *tx) BlobSpaceIsShort() bool { return t.r.Blobs.SpaceIsShort() }
 
 func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 	if err := t.Reserve(int(length)); err != nil {
@@ -371,7 +374,7 @@ func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byt
 		return nil, err
 	}
 	dst, err := t.r.server.config.Streams.Read(t.r.life.ctx, dst, span, offset, length)
-	if rpc.CodeOf(err) == rpc.NotFound && t.r.set.Drops() != t.drops {
+	if rpc.CodeOf(err) == rpc.NotFound && t.r.Set.Drops() != t.drops {
 		return nil, t.note(errCollected)
 	}
 	return dst, err
@@ -385,10 +388,10 @@ func (t *tx) MayRelay(first stream.ExtentID, bytes int64) bool {
 // even before it began has been forgotten in a forced recovery, and another try would be no better.
 func (t *tx) Locate(spans []stream.Span) []stream.Extent {
 	switch {
-	case t.r.set.KeepForReader(spans):
+	case t.r.Set.KeepForReader(spans):
 	case t.r.life.state() == partition.Closing:
 		_ = t.note(t.r.life.notOwner())
-	case t.r.set.Drops() != t.drops:
+	case t.r.Set.Drops() != t.drops:
 		_ = t.note(errCollected)
 	}
 	return t.r.server.config.Streams.Known(spans)
@@ -403,9 +406,9 @@ func (t *tx) Adopt(spans []stream.Span) error {
 		ids[i] = span.Extent
 	}
 	slices.Sort(ids)
-	defer t.r.collector.Touch()
-	err := t.r.set.Link(slices.Compact(ids), t.r.collector.Touch) // Extents that are linked too late are garbage.
-	if err != nil && t.r.set.Stuck() {
+	defer t.r.Collector.Touch()
+	err := t.r.Set.Link(slices.Compact(ids), t.r.Collector.Touch) // Extents that are linked too late are garbage.
+	if err != nil && t.r.Set.Stuck() {
 		return partition.ErrNoManager
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/records"
 	"strake/internal/rpc"
 )
 
@@ -27,11 +28,11 @@ type unconfirmedKeys struct {
 }
 
 // keysOf is for records that have been applied.
-func keysOf(records [][]byte) *unconfirmedKeys {
+func keysOf(tail [][]byte) *unconfirmedKeys {
 	d := &unconfirmedKeys{}
-	for _, encoded := range records {
-		record, _ := parseRecord(encoded) // It has been parsed before.
-		written, discarded := record.batch.Keys()
+	for _, encoded := range tail {
+		record, _ := records.Parse(encoded) // It has been parsed before.
+		written, discarded := record.Batch.Keys()
 		d.written, d.discarded = append(d.written, written...), append(d.discarded, discarded...)
 	}
 	slices.SortFunc(d.written, bytes.Compare)

@@ -4,15 +4,16 @@ import (
 	"testing"
 
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/records"
 )
 
 func TestWhichKeysAreUnconfirmed(t *testing.T) {
 	between := func(start, end string) keys.Interval { return keys.Interval{Start: []byte(start), End: []byte(end)} }
-	var first, second record
-	first.batch.Put([]byte("x"))
-	first.batch.Discard(between("m", "p"))
-	second.batch.Delete([]byte("c"))
-	d := keysOf([][]byte{append(first.appendHead(nil), first.batch...), append(second.appendHead(nil), second.batch...)})
+	var first, second records.Record
+	first.Batch.Put([]byte("x"))
+	first.Batch.Discard(between("m", "p"))
+	second.Batch.Delete([]byte("c"))
+	d := keysOf([][]byte{append(first.AppendHead(nil), first.Batch...), append(second.AppendHead(nil), second.Batch...)})
 
 	for key, want := range map[string]bool{"b": false, "c": true, "cc": false, "m": true, "o": true, "p": false, "x": true, "y": false} {
 		if d.has([]byte(key)) != want {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/partition/keys"
+	"strake/internal/partition/server/maintenance"
 	"strake/internal/stream"
 )
 
@@ -19,11 +20,11 @@ func (b *bench) withFlushedRows(t *testing.T, test func(r *Range, logs []stream.
 		for i := range 20 {
 			b.must(r.send(fmt.Append(nil, "account/", i), 1000))
 		}
-		time.Sleep(2 * tickInterval)
-		logs := r.set.Extents(stream.Log)
-		b.must(r.maintenance.checkpoints.rollAndCheckpoint())
+		time.Sleep(2 * maintenance.TickInterval)
+		logs := r.Set.Extents(stream.Log)
+		b.must(r.maintenance.Checkpoints.RollAndCheckpoint())
 		test(r, logs)
-	}, func(s *Server) { s.values.limits.BusyBytesPerSecond = 100 })
+	}, func(s *Server) { s.shared.Values.Limits.BusyBytesPerSecond = 100 })
 }
 
 func TestARetainedLogLastsAsLongAsAReadThatMayNeedIt(t *testing.T) {
@@ -31,10 +32,10 @@ func TestARetainedLogLastsAsLongAsAReadThatMayNeedIt(t *testing.T) {
 	b.withFlushedRows(t, func(r *Range, logs []stream.Extent) {
 		isRetained := func() bool {
 			time.Sleep(time.Minute)
-			return slices.ContainsFunc(r.set.Extents(stream.Rows), func(e stream.Extent) bool { return e.ID == logs[0].ID })
+			return slices.ContainsFunc(r.Set.Extents(stream.Rows), func(e stream.Extent) bool { return e.ID == logs[0].ID })
 		}
-		read := r.tree.Durable(b.Context())
-		b.must(r.maintenance.compactions.compactEverything())
+		read := r.Tree.Durable(b.Context())
+		b.must(r.maintenance.Compactions.CompactEverything())
 		if !isRetained() {
 			b.Error("the log was dropped under a read")
 		}

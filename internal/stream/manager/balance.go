@@ -37,24 +37,19 @@ func (a *aging) advance(now time.Duration, nextID stream.ExtentID) {
 // its share for the size of its SSDs. It runs only while no repair is waiting.
 // It first lets moveFragments have its turn.
 func (rp *repairer) balance(moveFragments func(meanFill float64)) {
-	var stored, capacity float64
-	for _, n := range rp.meta.nodes {
-		if n.eligible() {
-			stored, capacity = stored+float64(n.ssdBytes()), capacity+float64(n.capacityBytes())
-		}
-	}
-	if capacity == 0 {
+	meanFill, known := rp.meta.nodes.meanFill(onSSDs)
+	if !known {
 		return
 	}
-	moveFragments(stored / capacity)
+	moveFragments(meanFill)
 	rp.balanceBytesLeft = 0
 	for _, n := range rp.meta.nodes {
-		n.needy = needy(n, stored/capacity)
+		n.needy = n.fill(onSSDs).isNeedy(n.needy, meanFill)
 		if n.needy && n.eligible() {
-			rp.balanceBytesLeft += int64(needyUntilShare*stored/capacity*float64(n.capacityBytes())) - n.ssdBytes()
+			rp.balanceBytesLeft += int64(needyUntilShare*meanFill*float64(n.capacityBytes())) - n.ssdBytes()
 		}
 		if n.takesMove(rp.now) {
-			rp.moveTo(n, stored/capacity)
+			rp.moveTo(n, meanFill)
 		}
 	}
 }
@@ -63,16 +58,42 @@ func (n *node) takesMove(now time.Duration) bool {
 	return n.needy && n.takesCopies() && n.copiesIn == 0 && objectionTo(n, now) == 0
 }
 
-func needy(n *node, meanFill float64) bool {
-	share, held := meanFill*float64(n.capacityBytes()), float64(n.ssdBytes())
-	return (held < needyBelowShare*share || n.needy && held < needyUntilShare*share) && share-held >= minDeficitBytes
+// fill is how full of extents a node's disks of one class are.
+type fill struct{ heldBytes, capacityBytes int64 }
+
+// The classes of disks.
+const onSSDs, onHardDisks = false, true
+
+func (n *node) fill(hard bool) fill {
+	if hard {
+		return fill{n.hardBytes, n.hard.capacityBytes()}
+	}
+	return fill{n.ssdBytes(), n.capacityBytes()}
+}
+
+func (f fill) after(bytes int64) float64 {
+	return float64(f.heldBytes+bytes) / float64(f.capacityBytes)
+}
+
+func (nodes nodeSet) meanFill(hard bool) (mean float64, known bool) {
+	var all fill
+	for _, n := range nodes {
+		if f := n.fill(hard); n.eligible() {
+			all = fill{all.heldBytes + f.heldBytes, all.capacityBytes + f.capacityBytes}
+		}
+	}
+	return all.after(0), all.capacityBytes > 0
+}
+
+func (f fill) isNeedy(was bool, meanFill float64) bool {
+	share, held := meanFill*float64(f.capacityBytes), float64(f.heldBytes)
+	return (held < needyBelowShare*share || was && held < needyUntilShare*share) && share-held >= minDeficitBytes
 }
 
 // worthMoving holds only if the donor stays the fuller of the two, so that no
 // move can be a reason to move back.
-func worthMoving(bytes int64, donor, target *node, meanFill float64) bool {
-	fill := func(n *node, change int64) float64 { return float64(n.ssdBytes()+change) / float64(n.capacityBytes()) }
-	return bytes > 0 && fill(donor, 0) > meanFill && fill(donor, -bytes) >= fill(target, bytes)
+func worthMoving(bytes int64, donor, target fill, meanFill float64) bool {
+	return bytes > 0 && donor.after(0) > meanFill && donor.after(-bytes) >= target.after(bytes)
 }
 
 func (rp *repairer) moveTo(target *node, meanFill float64) {
@@ -82,7 +103,7 @@ func (rp *repairer) moveTo(target *node, meanFill float64) {
 			continue
 		}
 		e := donor.replicas[rp.random.IntN(len(donor.replicas))]
-		if rp.mayMove(e, donor) && e.keepsThreeRacks(donor, target) && !target.barred[e.id] && !target.mayHaveMore(e) && target.ssd().hasSpace(e.length) && worthMoving(e.length, donor, target, meanFill) {
+		if rp.mayMove(e, donor) && e.keepsThreeRacks(donor, target) && !target.barred[e.id] && !target.mayHaveMore(e) && target.ssd().hasSpace(e.length) && worthMoving(e.length, donor.fill(onSSDs), target.fill(onSSDs), meanFill) {
 			sources := []*node{donor, e.nodes[(e.slot(donor)+1)%stream.Replicas], e.nodes[(e.slot(donor)+2)%stream.Replicas]}
 			rp.startCopy(copyPlan{extent: e, sources: sources, target: target, donor: donor, class: admission.Compaction})
 			return

@@ -31,6 +31,8 @@ type demotions struct {
 	asked   []stream.ExtentID // These come first. The search finds any for which there was no place.
 	sweptTo int
 	movedAt time.Duration // When its latest move began, or zero.
+
+	hardNeedy bool // Its hard disks are being brought up to their share.
 }
 
 // demoter starts the copies. The leadership's lock guards what it uses.
@@ -100,8 +102,30 @@ func (d *demoter) startMoves() {
 			continue
 		}
 		for range max(demotionSteps/len(d.meta.nodes), minDemotionSteps) {
-			if id, ok := n.nextToDemote(); !ok || d.isDue(id, n) && d.start(id, n, targets) {
+			if id, ok := n.nextToDemote(); !ok {
 				break
+			} else if d.mayMove(id, n, onSSDs) && d.start(id, n, targets, true) {
+				n.movedAt = d.now
+				break
+			}
+		}
+	}
+	d.balance()
+}
+
+// balance does for hard disks what the repairer's does for SSDs, with the turns that moves from those have left.
+func (d *demoter) balance() {
+	meanFill, known := d.meta.nodes.meanFill(onHardDisks)
+	for _, target := range d.meta.nodes {
+		target.hardNeedy = known && target.fill(onHardDisks).isNeedy(target.hardNeedy, meanFill)
+		for draws := 0; draws < balanceDraws && target.hardNeedy && target.takesCopies() && target.copiesIn == 0; draws++ {
+			donor := d.meta.nodes[d.random.IntN(len(d.meta.nodes))]
+			if donor.holdings() == 0 || donor.copiesOut > 0 || !donor.takesCopies() {
+				continue
+			}
+			id := donor.holding(d.random.IntN(donor.holdings()))
+			if d.mayMove(id, donor, onHardDisks) && worthMoving(d.bytesOf(id, donor), donor.fill(onHardDisks), target.fill(onHardDisks), meanFill) {
+				d.start(id, donor, []*node{target}, false)
 			}
 		}
 	}
@@ -109,30 +133,42 @@ func (d *demoter) startMoves() {
 
 // nextToDemote reports false at the end of a round.
 func (n *node) nextToDemote() (id stream.ExtentID, ok bool) {
-	switch at := n.sweptTo; {
+	switch {
 	case len(n.asked) > 0:
 		id, n.asked = n.asked[0], n.asked[1:]
 		return id, true
-	case at >= n.holdings():
+	case n.sweptTo >= n.holdings():
 		n.sweptTo = 0
 		return 0, false
-	case at < len(n.replicas):
-		id = n.replicas[at].id
-	default:
-		id = n.fragments[at-len(n.replicas)]
 	}
 	n.sweptTo++
-	return id, true
+	return n.holding(n.sweptTo - 1), true
 }
 
-// isDue leaves alone an extent that is short of anything, or is changing its form.
-func (d *demoter) isDue(id stream.ExtentID, n *node) bool {
+func (n *node) holding(at int) stream.ExtentID {
+	if at < len(n.replicas) {
+		return n.replicas[at].id
+	}
+	return n.fragments[at-len(n.replicas)]
+}
+
+func (d *demoter) bytesOf(id stream.ExtentID, holder *node) int64 {
+	e := d.meta.extents[id.Whole()]
+	if _, isFragment := e.fragmentOn(id, holder); isFragment {
+		return e.fragmentBytes()
+	}
+	return e.length
+}
+
+// mayMove reports whether a holding belongs on a hard disk, and is on one already or is not, as asked.
+// It leaves alone an extent that is short of anything, or is changing its form.
+func (d *demoter) mayMove(id stream.ExtentID, n *node, hard bool) bool {
 	e := d.meta.extents[id.Whole()]
 	if e == nil || e.kind != stream.Blobs {
 		return false
 	}
 	index, isFragment := e.fragmentOn(id, n)
-	if slot := e.slot(n); isFragment && (e.coding.hard.has(index) || e.hasReplicas()) || !isFragment && (id != e.id || slot < 0 || e.hard.has(slot) || e.coding != nil) {
+	if slot := e.slot(n); isFragment && (e.coding.hard.has(index) != hard || e.hasReplicas()) || !isFragment && (id != e.id || slot < 0 || e.hard.has(slot) != hard || e.coding != nil) {
 		return false
 	}
 	_, resting := d.repairer.retryAt[e]
@@ -143,18 +179,15 @@ func (d *demoter) isDue(id stream.ExtentID, n *node) bool {
 }
 
 // start reports whether the holder has had its turn, which it has unless the extent has no place to go.
-func (d *demoter) start(id stream.ExtentID, holder *node, targets []*node) bool {
+func (d *demoter) start(id stream.ExtentID, holder *node, targets []*node, mayStay bool) bool {
 	e := d.meta.extents[id.Whole()]
 	index, isFragment := e.fragmentOn(id, holder)
-	bytes := e.length
-	if isFragment {
-		bytes = e.fragmentBytes()
-	}
+	bytes := d.bytesOf(id, holder)
 	takes := func(n *node) bool {
 		return n.takesCopies() && n.copiesIn == 0 && !n.barred[id] && n.hard.hasHeadroom(bytes)
 	}
 	target := holder
-	if !takes(holder) {
+	if !mayStay || !takes(holder) {
 		target = pick(targets, func(n *node) objection {
 			if o := objectionToHardCopy(n, bytes, d.now); takes(n) && o < slow && (isFragment && e.coding.inRack(n.Rack, index) < 0 || !isFragment && e.keepsThreeRacks(holder, n)) {
 				return o
@@ -170,7 +203,6 @@ func (d *demoter) start(id stream.ExtentID, holder *node, targets []*node) bool 
 	default:
 		d.repairer.startCopy(copyPlan{extent: e, sources: []*node{holder}, target: target, donor: holder, hard: true, class: admission.Compaction})
 	}
-	holder.movedAt = d.now
 	return true
 }
 

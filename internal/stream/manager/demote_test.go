@@ -129,6 +129,46 @@ func TestOldBlobsGoToTheNodesThatHaveRoomOnHardDisksAndOtherwiseStay(t *testing.
 	})
 }
 
+func TestNewHardDisksAreGivenTheirShareOfOldBlobs(t *testing.T) {
+	for name, racks := range map[string]int{"replicas": 4, "fragments": 7} {
+		t.Run(name, func(t *testing.T) {
+			withCodedCluster(t, racks, 1, func(c codedCluster) {
+				ids := slices.Sorted(maps.Keys(c.nodes))
+				c.addHardDisks(ids[1:]...)
+				call(c.leaderState, stream.SetHardAfter, 0)
+				if name == "fragments" {
+					c.setErasure(stream.ErasureOn, time.Second)
+				}
+				const extents, extentBytes = 24, 1 << 20
+				for range extents {
+					c.writeBlobs(extentBytes)
+				}
+				time.Sleep(3 * time.Minute)
+				status, fresh := c.status(), disktest.NewMemory(uint64(racks))
+				all := status.HardDisks.HeldBytes
+				if coded := status.Erasure.ReplicatedBytes == 0; coded != (name == "fragments") {
+					t.Fatalf("the blobs are %+v", status.Erasure)
+				}
+				c.kill(ids[0])
+				c.nodes[ids[0]].hard = fresh
+				c.start(ids[0])
+				before := fresh.UsedBytes()
+				c.await("its share", 5*time.Minute, func() bool { return fresh.UsedBytes()-before > all/int64(racks)-minDeficitBytes-extentBytes })
+				time.Sleep(time.Minute)
+				copied := c.status().Repair.BytesCopied
+				time.Sleep(3 * time.Minute)
+				if status := c.status(); status.Repair.BytesCopied != copied || status.HardDisks.HeldBytes != all {
+					t.Errorf("%d more bytes were copied, and the hard disks hold %d of %d", status.Repair.BytesCopied-copied, status.HardDisks.HeldBytes, all)
+				}
+				if v := c.verify(); !v.Clean() {
+					t.Errorf("verification found %+v", v)
+				}
+				c.must(c.readAll(c.newReader()))
+			})
+		})
+	}
+}
+
 func TestOldBlobsAreRepairedOnHardDisksWhileThereAreAny(t *testing.T) {
 	withCodedCluster(t, 5, 1, func(c codedCluster) {
 		c.addHardDisks()

@@ -152,7 +152,7 @@ func (fr *fragmentRepairer) moveTo(target *node, meanFill float64) {
 		e := fr.meta.extents[id.Whole()]
 		_, resting := fr.retryAt[e]
 		movable := e.listings > 0 && !e.isOnHardDisks() && !resting && fr.copying[e] == nil && e.coding.secure(fr.now) && e.coding.inRack(target.Rack, index) < 0
-		if movable && !target.barred[id] && target.ssd().hasSpace(e.fragmentBytes()) && worthMoving(e.fragmentBytes(), donor, target, meanFill) {
+		if movable && !target.barred[id] && target.ssd().hasSpace(e.fragmentBytes()) && worthMoving(e.fragmentBytes(), donor.fill(onSSDs), target.fill(onSSDs), meanFill) {
 			if fr.random.IntN(donor.holdings()) < len(donor.fragments) {
 				fr.start(fragmentPlan{extent: e, coding: e.coding, index: index, target: target, donor: donor, class: admission.Compaction})
 			}

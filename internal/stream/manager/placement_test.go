@@ -143,3 +143,13 @@ func TestLogsGoToTheWriterAndItsNeighboursEvenIfItLimps(t *testing.T) {
 		writer.health = health.Healthy
 	}
 }
+
+func TestASlowNodeIsASourceOnlyOnceTheOthersAreBusy(t *testing.T) {
+	for copiesOut, want := range map[int]string{0: "b1", 1: "b1", maxCopiesPerNode: "a1"} {
+		e := &extent{nodes: [stream.Replicas]*node(healthyNodes(3, 1))}
+		e.nodes[0].health, e.nodes[1].copiesOut, e.nodes[2].copiesOut = health.SlowDisk, copiesOut, copiesOut
+		if got := e.sources()[0].ID; got != want {
+			t.Errorf("with %d copies out of each of the others, the source is %s", copiesOut, got)
+		}
+	}
+}

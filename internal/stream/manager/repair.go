@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/admission"
+	"strake/internal/health"
 	"strake/internal/retry"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -146,7 +147,11 @@ func (e *extent) sources() []*node {
 		if e.broken[e.slot(n)] || n.failed {
 			return math.MaxInt
 		}
-		return int(n.state)*maxCopiesPerNode + n.copiesOut
+		busy := n.copiesOut
+		if n.health > health.Recovering { // Its round trips would set the pace of all the target's copies.
+			busy = max(busy, maxCopiesPerNode-1)
+		}
+		return int(n.state)*maxCopiesPerNode + busy
 	}
 	slices.SortStableFunc(sources, func(a, b *node) int { return cmp.Compare(rank(a), rank(b)) })
 	return sources

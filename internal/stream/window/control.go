@@ -88,10 +88,30 @@ func (r *movingRate) add(bytes int64, took time.Duration) {
 
 func (r movingRate) perSecond() float64 { return r.bytes / max(r.seconds, 1e-6) }
 
-// allowance is how many bytes a transfer may have in flight, if the weights of all transfers add up to totalWeight.
-func (c *control) allowance(s share, totalWeight int64) int64 {
-	nodeInFlight := int64(c.traffic.perSecond() * c.roundTrip.Seconds())
-	return max(MinBytes, max(c.bytes*(1+s.boost), nodeInFlight/s.trafficDivisor)*s.weight/totalWeight)
+// weights adds up the shares of the transfers under way.
+type weights struct{ total, urgent int64 }
+
+func (w *weights) replace(old, with share) {
+	w.total += with.weight - old.weight
+	w.urgent += with.urgentWeight() - old.urgentWeight()
+}
+
+// urgentWeight is the weight of a flush or of what is more urgent, and otherwise zero.
+func (s share) urgentWeight() int64 {
+	if s.weight < shareOf(admission.Flush).weight {
+		return 0
+	}
+	return s.weight
+}
+
+// allowance is how many bytes a transfer may have in flight. Compactions and repairs take
+// from an urgent transfer's part of the window, but not from its part of the node's traffic.
+func (c *control) allowance(s share, all weights) int64 {
+	nodeInFlight, rivals := int64(c.traffic.perSecond()*c.roundTrip.Seconds()), all.total
+	if s.urgentWeight() > 0 {
+		rivals = all.urgent
+	}
+	return max(MinBytes, c.bytes*(1+s.boost)*s.weight/all.total, nodeInFlight/s.trafficDivisor*s.weight/rivals)
 }
 
 // rest halves the window for each second in which it has not been used, since the link may have changed.

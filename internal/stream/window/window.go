@@ -45,16 +45,16 @@ type Window struct {
 	// This repeats what control has found, for callers that must not wait for the lock.
 	limitBytesPerSecond atomic.Int64
 
-	mu          sync.Mutex
-	control     control
-	totalWeight int64 // Of the transfers that have begun and not ended.
-	awaited     int64 // How many of those requests wait for.
-	peak        peak
-	pieces      []*Piece // In flight.
-	paths       map[string]*path
-	leastBase   time.Duration
-	usedAt      time.Time
-	pinging     bool // A call to ping is due.
+	mu        sync.Mutex
+	control   control
+	weights   weights // Of the transfers that have begun and not ended.
+	awaited   int64   // How many of those requests wait for.
+	peak      peak
+	pieces    []*Piece // In flight.
+	paths     map[string]*path
+	leastBase time.Duration
+	usedAt    time.Time
+	pinging   bool // A call to ping is due.
 }
 
 // path is the way to one peer and back.
@@ -135,7 +135,7 @@ func (t *Transfer) setShare(s share) {
 	w := t.window
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.totalWeight += s.weight - t.share.weight
+	w.weights.replace(t.share, s)
 	w.awaited += s.awaited() - t.share.awaited()
 	t.share = s
 }
@@ -145,7 +145,7 @@ func (t *Transfer) Allowance() int64 {
 	w := t.window
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return max(w.control.allowance(t.share, w.totalWeight), t.share.awaited()*t.awaitedBytes)
+	return max(w.control.allowance(t.share, w.weights), t.share.awaited()*t.awaitedBytes)
 }
 
 // Piece is part of a transfer that is in flight.
@@ -192,7 +192,7 @@ func (t *Transfer) send(bytes int64, outbound bool, peers []*rpc.Peer) *Piece {
 	}
 	bytes *= int64(len(p.legs))
 	t.inFlight += bytes
-	p.sample = sample{bytes: bytes, inFlight: t.inFlight, load: t.inFlight * w.totalWeight / t.share.weight / (1 + t.share.boost)}
+	p.sample = sample{bytes: bytes, inFlight: t.inFlight, load: t.inFlight * w.weights.total / t.share.weight / (1 + t.share.boost)}
 	p.sample.boost = t.share.boost
 	w.pieces = append(w.pieces, p)
 	starts := !w.pinging

@@ -198,8 +198,29 @@ func TestAFlushKeepsItsShare(t *testing.T) {
 	classes := []admission.Class{admission.Flush, admission.Compaction, admission.Repair}
 	for otherBytes, leastPart := range map[int]float64{0: 0.5, 1 << 20: 0.25} {
 		parts, _, _ := trial{linkRate: 20 << 20, latency: ms / 2, classes: classes, otherBytes: otherBytes}.run(t)
+		t.Logf("beside %d bytes of other traffic, the parts of the link are %.3f", otherBytes, parts)
 		if parts[0] < leastPart || slices.Min(parts) == 0 {
-			t.Errorf("beside %d bytes of other traffic, the parts of the link are %.2f", otherBytes, parts)
+			t.Errorf("the flush is due %.2f, and the others something", leastPart)
+		}
+	}
+}
+
+func TestFlushesShareAThirdOfTheTrafficOnlyWithEachOther(t *testing.T) {
+	const inFlight = 6 << 20
+	for flushes := range int64(3) {
+		w := New(nil)
+		w.control.traffic, w.control.roundTrip = movingRate{bytes: inFlight, seconds: 1}, time.Second
+		flush := w.Begin(admission.Flush)
+		for range flushes {
+			w.Begin(admission.Flush)
+		}
+		for range 4 {
+			w.Begin(admission.Compaction)
+			w.Begin(admission.Repair)
+			w.Begin(admission.Flush).End()
+		}
+		if got, want := flush.Allowance(), inFlight/3/(1+flushes); got != want {
+			t.Errorf("beside %d other flushes it may have %d bytes in flight, want %d", flushes, got, want)
 		}
 	}
 }

@@ -97,7 +97,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	o, report := g.options, g.Report()
 	for _, rate := range o.Rates {
 		if ctx.Err() == nil {
-			plan := Plan{Rate: rate, Clients: o.Clients, Ramp: o.Ramp, Warmup: o.Warmup, Duration: o.Duration, Timed: o.Timed}
+			plan := Plan{Rate: rate, Clients: o.clientsAt(rate), Ramp: o.Ramp, Warmup: o.Warmup, Duration: o.Duration, Timed: o.Timed}
 			report.Stages = append(report.Stages, g.Measure(plan))
 		}
 	}

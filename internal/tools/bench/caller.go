@@ -87,7 +87,7 @@ func (c *caller) call(q request) (status int, err error) {
 			c.doubt(status != http.StatusServiceUnavailable)
 			err = fmt.Errorf("%d %s", status, c.response.header("x-ms-error-code"))
 		}
-		c.stay.Sleep(pause)
+		c.loopHandle.Sleep(pause)
 	}
 	return 0, fmt.Errorf("%s %s: gave up: %w", q.method, q.path, errors.Join(err, c.ctx.Err()))
 }

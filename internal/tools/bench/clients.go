@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/loop"
 	"strake/internal/prefetch"
 	"strake/internal/wait"
@@ -49,14 +50,24 @@ func (c *client) start(due, ready time.Time) {
 	c.coroutine.Wake()
 }
 
-func (c *client) serve(stay loop.Stay) {
+func (c *client) serve(loopHandle loop.Handle) {
 	if c.started.Swap(false) {
-		c.caller.stay = stay
+		c.caller.loopHandle = loopHandle
 		outcome := c.caller.step()
 		now := c.record.add(outcome, c.due)
 		c.record.addTrail(&c.caller.trail, outcome.class, c.due, c.ready, now)
 		c.finished(c, now)
 	}
+}
+
+// clientsAt is the most requests in flight at a rate, which is zero for a closed loop. An open one has enough
+// for a stall of an eighth of a second. Writes that wait for a disk would otherwise leave reads no client.
+func (o *Options) clientsAt(rate int) int {
+	const stallsPerSecond = 8
+	if o.Clients != 0 || rate == 0 {
+		return o.Clients
+	}
+	return max(openLoopClients, min(rate/max(1, o.Shards)/stallsPerSecond, admission.ClientShare.Descriptors()))
 }
 
 // saturate has each of the plan's clients make its next request as soon as the last is answered.

@@ -29,7 +29,7 @@ func TestEveryRequestIsStartedOnceAndNeverEarly(t *testing.T) {
 			if inFlight := busy.Add(1); inFlight > int64(clients) {
 				t.Errorf("%d clients have %d requests in flight", clients, inFlight)
 			}
-			c.stay.Sleep(200 * time.Microsecond)
+			c.loopHandle.Sleep(200 * time.Microsecond)
 			busy.Add(-1)
 		}}}
 		var group sync.WaitGroup

@@ -11,6 +11,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/experiment"
 	"strake/internal/host"
+	"strake/internal/loop"
 	"strake/internal/node"
 )
 
@@ -19,8 +20,9 @@ const (
 	generatorGCPercent = 400
 	generatorHeapBytes = 4 << 30
 
-	// A quarter of that is room for the clients that pile up during a gap.
+	// Up to a quarter of that is made ready for the clients that pile up during a gap. That takes seconds of processor time for each GiB.
 	generatorBurstDivisor = 4
+	clientBytes           = 32 << 10
 )
 
 // AimAt fills in the options that follow from a cluster of Strake's.
@@ -125,6 +127,8 @@ func (o *Options) TuneProcess(cpus int) {
 	runtime.GOMAXPROCS(cmp.Or(cpus, share))
 	debug.SetGCPercent(generatorGCPercent)
 	host.ShortenTimeSlices()
+	loop.Shared().KeepLoops()
 	heapBytes := min(generatorHeapBytes, int64(node.MachineMemory()/4))
-	host.PrepareHeap(heapBytes, heapBytes/generatorBurstDivisor)
+	clients := max(openLoopClients, o.clientsAt(slices.Max(append(slices.Clip(o.Rates), 0))))
+	host.PrepareHeap(heapBytes, min(heapBytes/generatorBurstDivisor, int64(clients)*clientBytes))
 }

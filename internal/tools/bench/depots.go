@@ -53,23 +53,38 @@ func newDepots(r *runner) *depots {
 		depots:   make([]depot, n), popularity: newPopularity(n, depotsZipf, r.options.Seed),
 		retention: retention{period: r.options.Shape.Retention}, queuesEach: max(queuesPerDepot, int(math.Ceil(queueShare*float64(r.options.Shards)))),
 	}
+	writer := shard + r.options.Shape.Repeat*r.options.Shards // No other generator has this number, in this run or an earlier one.
 	for rank, i := range w.popularity.byRank {
 		scaled := func(most float64) int { return r.share(int(math.Ceil(most / math.Sqrt(float64(rank+1))))) }
 		d := &w.depots[i]
 		d.name = fmt.Sprintf("depot%05d", i)
 		d.hot = rank == surgingRanks[0] || rank == surgingRanks[1] && r.options.Surge.JumpAt > 0
-		d.folder.prefix, d.folder.id, d.folder.first = fmt.Sprintf("%s/%d/", d.name, shard), mix(uint64(i), uint64(shard)), scaled(mostDocuments)
+		d.folder.prefix, d.folder.id, d.folder.first = fmt.Sprintf("%s/%d/", d.name, writer), mix(uint64(i), uint64(writer)), scaled(mostDocuments)
 		d.folder.bytes = min(r.options.Shape.DocumentBytes, noiseBytes/2)
 		d.partitions = make([]tracking, scaled(mostPartitionKeys))
 		for j := range d.partitions {
-			d.partitions[j].key = partitionKey{fmt.Sprintf("%s-%03d-%d", d.name, j, shard), mix(d.folder.id, uint64(j))}
+			d.partitions[j].key = partitionKey{fmt.Sprintf("%s-%03d-%d", d.name, j, writer), mix(d.folder.id, uint64(j))}
+			d.partitions[j].past.key = partitionKey{fmt.Sprintf("%s-%03d-%d-past", d.name, j, shard), mix(uint64(i), uint64(shard), uint64(j), 0)}
 		}
 		w.dealQueues(d, rank)
 	}
 	for i, rank := range surgingRanks {
 		w.surging[i] = &w.depots[w.popularity.byRank[rank]]
 	}
+	if r.options.Shape.History > 0 {
+		w.dealHistory()
+	}
 	return w
+}
+
+// partitions returns this generator's, by their depots' popularity.
+func (w *depots) partitions() (all []*tracking) {
+	for _, i := range w.popularity.byRank {
+		for j := range w.depots[i].partitions {
+			all = append(all, &w.depots[i].partitions[j])
+		}
+	}
+	return all
 }
 
 // dealQueues gives this generator its queues of a depot. The generators take them in turn, since the answers of a queue can be
@@ -85,7 +100,7 @@ func (w *depots) dealQueues(d *depot, rank int) {
 }
 
 func (w *depots) queueName(d *depot, number int) string {
-	return fmt.Sprintf("%s-%s-%d", w.name("dispatch"), d.name, number)
+	return fmt.Sprintf("%s-%s-%d", w.name("dispatch"), d.name, number+w.options.Shape.Repeat*w.queuesEach)
 }
 
 func (w *depots) create(c *caller) error {
@@ -118,14 +133,11 @@ func (w *depots) preload() []phase {
 		folder *folder
 		number int
 	}
-	var partitions []*tracking
+	partitions := w.partitions()
 	var queues []*queue
 	var documents []document
 	for _, i := range w.popularity.byRank {
 		d := &w.depots[i]
-		for j := range d.partitions {
-			partitions = append(partitions, &d.partitions[j])
-		}
 		for j := range d.queues {
 			queues = append(queues, &d.queues[j])
 		}
@@ -134,7 +146,11 @@ func (w *depots) preload() []phase {
 		}
 	}
 	backlog := w.share(cmp.Or(w.options.Shape.Backlog, defaultBacklog))
-	return []phase{
+	var older []phase
+	if shape := w.options.Shape; shape.History > 0 && shape.Repeat == 0 {
+		older = append(older, w.writeHistory())
+	}
+	return append(older, []phase{
 		{fmt.Sprint(len(queues), " queues"), len(queues), func(c *caller, i int) error { return w.messages.createQueue(c, queues[i]) }},
 		{fmt.Sprint(len(partitions)*firstRows, " rows"), len(partitions), func(c *caller, i int) error { return partitions[i].preload(c, &w.table) }},
 		{fmt.Sprint(len(documents), " documents"), len(documents), func(c *caller, i int) error {
@@ -148,7 +164,7 @@ func (w *depots) preload() []phase {
 				}
 			}
 		}},
-	}
+	}...)
 }
 
 // anyQueue returns nil if this generator has none of the depot's.
@@ -214,6 +230,8 @@ func (w *depots) step(c *caller) outcome {
 	}
 
 	switch {
+	case dice < rowGets/2.0 && p.past.rows > 0:
+		return outcome{classRowRead, d.hot, p.past.get(c, &w.table)}
 	case dice < rowGets:
 		return outcome{classRowRead, d.hot, p.get(c, &w.table)}
 	case dice < rowInserts:
@@ -222,6 +240,8 @@ func (w *depots) step(c *caller) outcome {
 		return outcome{classRowWrite, d.hot, p.update(c, &w.table)}
 	case dice < rowBatches:
 		return outcome{classBatch, d.hot, w.added(addition{d, p, batchRows}, p.insert(c, &w.table, batchRows))}
+	case dice < rowScans && p.past.rows > 0:
+		return outcome{classScan, d.hot, p.past.scan(c, &w.table)}
 	case dice < rowScans:
 		return outcome{classScan, d.hot, p.scan(c, &w.table)}
 	case dice < queueCalls:

@@ -11,10 +11,11 @@ import (
 
 // What is measured in each slot, besides the median wait of each class.
 const (
-	figureCPU  = "server CPU a request, µs"
-	figureRate = "requests/s"
-	figureP50  = "p50, ms"
-	figureP99  = "p99, ms"
+	figureCPU       = "server CPU a request, µs"
+	figureGenerator = "generator CPU a request, µs"
+	figureRate      = "requests/s"
+	figureP50       = "p50, ms"
+	figureP99       = "p99, ms"
 )
 
 func (c class) medianFigure() string { return "p50 of " + classes[c].name + ", ms" }
@@ -57,7 +58,7 @@ type Effect struct {
 }
 
 func (t *Trial) estimate() {
-	figures := []string{figureCPU, figureRate, figureP50, figureP99}
+	figures := []string{figureCPU, figureGenerator, figureRate, figureP50, figureP99}
 	for c := range classCount {
 		figures = append(figures, c.medianFigure())
 	}

@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"strake/internal/loop"
@@ -23,6 +25,8 @@ type listener struct {
 	url, addr, host, path string
 	tls                   *tls.Config
 	maxIdle               int
+	reserve               int              // So many connections are kept open, needed or not.
+	pace                  <-chan time.Time // All listeners share it, and it is nil without a reserve.
 
 	mu   wait.SpinMutex
 	idle []*connection
@@ -40,20 +44,20 @@ type connection struct {
 	memory   prefetch.Region // The socket's.
 
 	stream socket.Stream // Nil if the loops cannot watch it.
-	user   loop.Stay
+	user   loop.Handle
 }
 
 // waiter is how a caller waits for a connection. The zero waiter blocks.
 type waiter struct {
-	task *loop.Task
-	stay loop.Stay
+	task       *loop.Task
+	loopHandle loop.Handle
 }
 
 // lendTo has the connection's reads suspend w, and wake it.
 func (c *connection) lendTo(w waiter) {
-	c.user = w.stay
+	c.user = w.loopHandle
 	if c.stream == nil {
-		w.stay.Leave()
+		w.loopHandle.Leave()
 	} else {
 		c.stream.Notify(w.task, nil)
 	}
@@ -85,26 +89,30 @@ func (l *listener) closeIdle() {
 	l.idle = nil
 }
 
-// takeIdle returns the connection that was used last, or nil.
-func (l *listener) takeIdle() *connection {
+// takeIdle returns the connection that was used last, or nil. It prefers one of the reserve that the server might otherwise close.
+func (l *listener) takeIdle(now time.Time) *connection {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.idle) == 0 {
 		return nil
+	}
+	if oldest := l.idle[0]; l.reserve > 0 && now.Sub(oldest.deadline) > maxIdleTime/2 {
+		l.idle = slices.Delete(l.idle, 0, 1)
+		return oldest
 	}
 	conn := l.idle[len(l.idle)-1]
 	l.idle = l.idle[:len(l.idle)-1]
 	return conn
 }
 
-func (l *listener) connect(stay loop.Stay, now time.Time, timeout time.Duration, isCrowd bool) (*connection, error) {
-	if conn := l.takeIdle(); conn != nil {
+func (l *listener) connect(loopHandle loop.Handle, now time.Time, timeout time.Duration, isCrowd bool) (*connection, error) {
+	if conn := l.takeIdle(now); conn != nil {
 		if now.Sub(conn.deadline) < maxIdleTime {
 			return conn, nil
 		}
 		l.discard(conn)
 	}
-	stay.Leave()
+	loopHandle.Leave()
 	if l.tls != nil && !isCrowd {
 		return l.connectInTurn(timeout)
 	}
@@ -134,7 +142,7 @@ func (l *listener) dial(timeout time.Duration) (*connection, error) {
 // exchange makes one attempt. If it fails with sent false, nothing was applied.
 func (l *listener) exchange(c *caller, q *request, now time.Time, isCrowd bool) (sent bool, err error) {
 	w, timeout := c.waiter, c.options.AttemptTimeout
-	conn, err := l.connect(w.stay, now, timeout, isCrowd)
+	conn, err := l.connect(w.loopHandle, now, timeout, isCrowd)
 	if err != nil {
 		return false, err
 	}
@@ -145,7 +153,7 @@ func (l *listener) exchange(c *caller, q *request, now time.Time, isCrowd bool) 
 		err = conn.SetDeadline(conn.deadline)
 	}
 	if err == nil {
-		err = c.send(conn.Conn, q, l, now)
+		err = c.send(conn, q, l, now)
 	}
 	if err == nil {
 		conn.awaitAnswer()
@@ -160,20 +168,20 @@ func (l *listener) exchange(c *caller, q *request, now time.Time, isCrowd bool) 
 		return true, err
 	}
 	conn.lendTo(waiter{})
+	conn.proven = true
 	if !l.keep(conn, isCrowd) {
 		l.discard(conn)
 	}
 	return true, nil
 }
 
-// keep reports whether a connection that has been answered may wait for another request.
+// keep reports whether a connection may wait for another request.
 func (l *listener) keep(conn *connection, all bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if conn.closed || !all && len(l.idle) >= max(l.maxIdle, minIdleConnections) {
+	if conn.closed || !all && len(l.idle) >= cmp.Or(l.reserve, max(l.maxIdle, minIdleConnections)) {
 		return false
 	}
-	conn.proven = true
 	select {
 	case l.freed <- conn:
 	default:

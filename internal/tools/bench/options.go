@@ -30,6 +30,9 @@ type Options struct {
 	Warmup   time.Duration
 	Duration time.Duration
 
+	// Connections are opened as a stage begins and then kept, so that the requests which a stall leaves waiting need no TLS handshake.
+	Connections int
+
 	// A request is sent to another front-end when an attempt takes this long.
 	AttemptTimeout time.Duration
 
@@ -112,6 +115,8 @@ type Shape struct {
 
 	DocumentBytes int           // If not zero, the size of all the depots' documents.
 	Retention     time.Duration // If not zero, the depots delete what they add, after this long.
+	History       int           // Older rows of the depots, which half of the gets and all scans go to.
+	Repeat        int           // How many runs with this seed came before. The first wrote the History.
 }
 
 // Cuts are the places at which to split a run's data.

@@ -49,7 +49,7 @@ type encoder struct {
 }
 
 // send writes a signed HTTP request.
-func (r *runner) send(to net.Conn, q *request, l *listener, now time.Time) (err error) {
+func (r *runner) send(to *connection, q *request, l *listener, now time.Time) (err error) {
 	e, ok := r.encoders.Get().(*encoder)
 	if !ok {
 		e = &encoder{mac: hmac.New(sha256.New, r.options.Key)}
@@ -57,9 +57,12 @@ func (r *runner) send(to net.Conn, q *request, l *listener, now time.Time) (err 
 	defer r.encoders.Put(e)
 	e.encodeHead(q, l, r.options.Account, r.httpDate(now))
 	if len(q.body) > smallBodyBytes {
-		_, err = socket.WriteAll(to, net.Buffers{e.head, q.body})
+		_, err = socket.WriteAll(to.Conn, net.Buffers{e.head, q.body})
 	} else {
 		e.head = append(e.head, q.body...)
+		if to.user.OnLoop() {
+			to.stream.Postpone()
+		}
 		_, err = to.Write(e.head)
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/experiment"
+	"strake/internal/host"
 )
 
 const (
@@ -63,6 +64,14 @@ func drawSlots(random *rand.Rand, switches, slots int) (drawn []uint64) {
 type slotRecorder struct {
 	schedule experiment.Schedule // The placebo has the bit after the last switch's.
 	slots    []liveSlot
+	own      []experiment.Usage // The generator's, if it has the switches too.
+}
+
+// follow has the generator's own switches change with the servers'.
+func (r *slotRecorder) follow(ctx context.Context) {
+	if usage, err := experiment.Process.Follow(ctx, r.schedule, host.ProcessCPU); err == nil {
+		r.own = usage
+	}
 }
 
 type liveSlot struct {
@@ -108,6 +117,9 @@ func (r *slotRecorder) trial(nodes [][]experiment.Usage) *Trial {
 		}
 		if rate := float64(r.slots[i].completed.Load()) / (s.Slot - s.Settling).Seconds(); rate > 0 && !slot.Late {
 			slot.Figures[figureCPU], slot.Figures[figureRate] = 1e6*processors/rate, rate
+			if r.own != nil && !r.own[i].Late {
+				slot.Figures[figureGenerator] = 1e6 * r.own[i].CPU.Seconds() / r.own[i].Took.Seconds() / rate
+			}
 		}
 		r.slots[i].addWaits(slot.Figures)
 		t.Slots = append(t.Slots, slot)

@@ -15,7 +15,8 @@ const (
 
 // tracking is one partition key of a depot's tracking rows.
 type tracking struct {
-	key partitionKey
+	key  partitionKey
+	past history // Empty unless Shape.History is set.
 
 	mu       wait.SpinMutex
 	rows     int   // Issued so far. Those beyond firstRows are inserted and never change.

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"strake/internal/wait"
@@ -28,15 +29,15 @@ type silence struct {
 // the attempts at a stalled front-end, so that they are made elsewhere.
 func (r *runner) watchFrontends() (stop func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	var watching sync.WaitGroup
+	watching.Go(func() { r.keepReserves(ctx) })
+	watching.Go(func() {
 		silences := make([]silence, len(r.frontends))
 		for len(silences) > 1 && wait.Sleep(ctx, watchInterval) == nil {
 			r.abandonStalled(silences, time.Now())
 		}
-	}()
-	return func() { cancel(); <-done }
+	})
+	return func() { cancel(); watching.Wait() }
 }
 
 func (r *runner) abandonStalled(silences []silence, now time.Time) {

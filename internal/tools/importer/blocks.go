@@ -108,7 +108,7 @@ func (t *transfer) writeBlocks(ctx context.Context, c *content, blocks []source.
 		})
 	}
 	if err != nil {
-		_ = t.ref.AbortTransfer(ctx, private) // Otherwise it expires.
+		_ = private.Abort(ctx, t.ref) // Otherwise it expires.
 	}
 	return err
 }

@@ -24,7 +24,7 @@ const (
 	errDisturbed = obstacle("another pass has been at work on it during the check; let that end, and run this again")
 )
 
-// explained turns an owner's defence of what is the clients' into an obstacle.
+// explained reports an owner's refusal to overwrite clients' data as a conflict.
 func explained(err error) error {
 	switch {
 	case refusedWith(err, catalog.ErrTaken.Code), refusedWith(err, queue.ErrClientsSettings.Code):
@@ -174,7 +174,7 @@ func (e entries) describe(ctx context.Context, name string, isEmpty func() (bool
 	if err := cmp.Or(emptyErr, err); err != nil {
 		return nil, entry, unless(catalog.Tables.NotFound, unless(catalog.Containers.NotFound, err))
 	}
-	here := &settings{generation: entry.Generation, claim: *cmp.Or(entry.Claim, new(catalog.Claim)), empty: empty, rules: entry.Access}
+	here := &settings{generation: entry.Generation, claim: *cmp.Or(entry.Claim, new(catalog.ImportClaim)), empty: empty, rules: entry.Access}
 	here.setByClient = here.claim.Settled != entry.Modified.UnixNano()
 	return here, entry, nil
 }
@@ -196,7 +196,7 @@ func (e entries) stake(ctx context.Context, c *collection, id uint64) (staked ui
 		if entry.Generation != c.here.generation {
 			return errOvertaken
 		}
-		entry.Claim = cmp.Or(entry.Claim, &catalog.Claim{ID: id, Settled: entry.Modified.UnixNano()})
+		entry.Claim = cmp.Or(entry.Claim, &catalog.ImportClaim{ID: id, Settled: entry.Modified.UnixNano()})
 		staked = entry.Claim.ID
 		return nil
 	})

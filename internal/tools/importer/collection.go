@@ -80,7 +80,7 @@ type service interface {
 // settings describe a collection here.
 type settings struct {
 	generation  uint64
-	claim       catalog.Claim // Its ID is zero if there is none. A queue's has only that, which is its incarnation.
+	claim       catalog.ImportClaim // Its ID is zero if there is none. A queue's has only that, which is its incarnation.
 	empty       bool
 	metadata    []byte
 	rules       access.Rules

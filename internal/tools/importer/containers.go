@@ -104,7 +104,7 @@ func (s blobService) conclude(ctx context.Context, c *collection, b *blobCopy, o
 	if outcome != nil || !c.here.claim.Offers(b.ref.Name) {
 		return outcome
 	}
-	return s.amendClaim(ctx, c, func(claim *catalog.Claim) { claim.EndOffer(b.ref.Name) })
+	return s.amendClaim(ctx, c, func(claim *catalog.ImportClaim) { claim.EndOffer(b.ref.Name) })
 }
 
 // offer leaves the blob to the clients if they have changed it since it was compared.
@@ -113,17 +113,17 @@ func (s blobService) offer(ctx context.Context, c *collection, b *blobCopy, reme
 		remedy |= blob.DeletesAllSnapshots
 	}
 	offer, pending := catalog.Offer{Key: b.ref.Name, Remedies: remedy, ID: rand.Uint64()}, false
-	if err := s.amendClaim(ctx, c, func(claim *catalog.Claim) { pending = claim.Offer(offer) }); err != nil || !pending {
+	if err := s.amendClaim(ctx, c, func(claim *catalog.ImportClaim) { pending = claim.Offer(offer) }); err != nil || !pending {
 		return err
 	}
 	compared := b.ours
 	if err := b.lookAgain(ctx); err != nil || !reflect.DeepEqual(b.ours, compared) {
 		return err
 	}
-	return s.amendClaim(ctx, c, func(claim *catalog.Claim) { claim.ConfirmOffer(offer) })
+	return s.amendClaim(ctx, c, func(claim *catalog.ImportClaim) { claim.ConfirmOffer(offer) })
 }
 
-func (s blobService) amendClaim(ctx context.Context, c *collection, edit func(*catalog.Claim)) error {
+func (s blobService) amendClaim(ctx context.Context, c *collection, edit func(*catalog.ImportClaim)) error {
 	s.amending.Lock() // They would only overtake each other.
 	defer s.amending.Unlock()
 	return s.amend(ctx, c, func(entry *catalog.Entry) error { edit(entry.Claim); return nil })

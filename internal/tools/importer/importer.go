@@ -7,7 +7,7 @@
 //  1. It writes only to a collection that was empty when an import from the same endpoint claimed it, and not where that has finished.
 //  2. It deletes a blob or an entity only once the source has said, when asked by name, that there is none.
 //  3. It never replaces or deletes a blob that a client has written here, and never releases a hold. Unless it
-//     is told to Overwrite, it undoes no other change of a client's either. Owners see to that, by a catalog.Claim.
+//     is told to Overwrite, it undoes no other change of a client's either. Owners see to that, by a catalog.ImportClaim.
 //  4. A blob has its provenance only if all of its content came from the one state of the original that this names.
 //  5. It changes the source only by moving messages, each of which is stored here before it is deleted there.
 //  6. A collection's import finishes only if no other pass has written to it since the check began to compare it.

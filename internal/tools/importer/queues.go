@@ -40,7 +40,7 @@ func (s queueService) inspect(ctx context.Context, name string) (*settings, erro
 		if err != nil {
 			return nil, unless("QueueNotFound", err)
 		}
-		return &settings{claim: catalog.Claim{ID: d.Incarnation}, empty: d.Messages == 0, metadata: d.Metadata, rules: d.Access}, nil
+		return &settings{claim: catalog.ImportClaim{ID: d.Incarnation}, empty: d.Messages == 0, metadata: d.Metadata, rules: d.Access}, nil
 	})
 }
 

@@ -1,4 +1,4 @@
-{{- $config := include "strake.config" (concat (list . (printf "%s-operator" .Release.Name)) .Values.apply.secrets) -}}
+{{- $config := include "strake.config" (concat (list . (printf "%s-operator" .Release.Name) .Values.tls.httpsSecret) .Values.apply.secrets) -}}
 # This is the cluster's directory. It outlasts the release, because its record of the founding keeps an emptied cluster from being founded again.
 apiVersion: v1
 kind: PersistentVolumeClaim
@@ -23,9 +23,15 @@ spec:
     spec: {{ include "strake.pod" . | nindent 6 }}
       containers:
         - name: strake {{ include "strake.container" . | nindent 10 }}
+            {{- range $name, $_ := .Values.operator.volumes }}
+            - {name: {{ $name }}, mountPath: /mnt/{{ $name }}}
+            {{- end }}
           args: [kubernetes, describe, /etc/strake/pods, --dir, /data, --stay]
           resources: {{ toJson .Values.operator.resources }}
       volumes:
+        {{- range $name, $source := .Values.operator.volumes }}
+        - {{ merge (dict "name" $name) $source | toJson }}
+        {{- end }}
         - {{ $config | nindent 10 }}
         - {name: data, persistentVolumeClaim: {claimName: {{ .Release.Name }}-operator}}
 ---

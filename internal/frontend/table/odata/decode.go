@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"strake/internal/object/table/entity"
 )
 
@@ -32,6 +34,7 @@ type Decoder struct {
 // field is a property's value and its annotation, which may come in either order.
 type field struct {
 	name     []byte
+	hash     uint32      // Of the name.
 	declared entity.Type // Zero without an annotation.
 	token    token
 }
@@ -132,15 +135,16 @@ func (d *Decoder) member(name []byte, value token) error {
 
 // field finds or adds the named field, or returns nil if there are too many.
 func (d *Decoder) field(name []byte) *field {
+	hash := uint32(xxhash.Sum64(name))
 	for i := len(d.fields) - 1; i >= 0; i-- {
-		if bytes.Equal(d.fields[i].name, name) {
-			return &d.fields[i]
+		if f := &d.fields[i]; f.hash == hash && bytes.Equal(f.name, name) {
+			return f
 		}
 	}
 	if len(d.fields) == maxFields {
 		return nil
 	}
-	d.fields = append(d.fields, field{name: name})
+	d.fields = append(d.fields, field{name: name, hash: hash})
 	return &d.fields[len(d.fields)-1]
 }
 

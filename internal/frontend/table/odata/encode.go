@@ -57,12 +57,12 @@ func (c *Encoder) AppendEntity(dst []byte, e *entity.Entity) []byte {
 }
 
 // AppendEntities appends a response that is a page of entities, and returns how many it holds. After each
-// it asks whether to go on from the length that dst has reached.
-func (c *Encoder) AppendEntities(dst []byte, entities []entity.Entity, goOn func(length int) bool) (_ []byte, n int) {
+// it shows goOn what it has written of so many, and goes on in the memory that it gets back, unless told to stop.
+func (c *Encoder) AppendEntities(dst []byte, entities []entity.Entity, goOn func(dst []byte, done int) ([]byte, bool)) (_ []byte, n int) {
 	dst = append(c.appendContext(append(dst, '{'), c.Table, ""), `"value":[`...)
 	for more := true; more && n < len(entities); n++ {
 		dst = append(c.appendMembers(append(dst, '{'), &entities[n]), ',')
-		more = goOn(len(dst))
+		dst, more = goOn(dst, n+1)
 	}
 	return append(closeWith(dst, ']'), '}'), n
 }
@@ -136,7 +136,9 @@ func (c *Encoder) appendMembers(dst []byte, e *entity.Entity) []byte {
 		}
 		dst = append(e.Timestamp.Append(append(dst, `"Timestamp":"`...), ":"), `",`...)
 	}
+	found := 0 // Of those that were selected. The entity has no others.
 	for name, v := range e.Properties.All {
+		found++
 		if c.Level != NoMetadata && v.Type != entity.String && quoted(v) {
 			dst = append(append(append(dst, '"'), name...), typeAnnotation+`":"`...)
 			dst = append(append(dst, v.Type.String()...), `",`...)
@@ -144,8 +146,14 @@ func (c *Encoder) appendMembers(dst []byte, e *entity.Entity) []byte {
 		dst = append(appendValue(append(append(append(dst, '"'), name...), `":`...), v), ',')
 	}
 	for _, name := range c.Selection {
+		if s := string(name); s == entity.PartitionKey || s == entity.RowKey || s == entity.Timestamp {
+			found++
+		}
+	}
+	for i := 0; max(i, found) < len(c.Selection); i++ {
+		name := c.Selection[i]
 		if _, present := e.Lookup(name); !present {
-			dst = append(append(append(dst, '"'), name...), `":null,`...)
+			dst, found = append(append(append(dst, '"'), name...), `":null,`...), found+1
 		}
 	}
 	return closeWith(dst, '}')

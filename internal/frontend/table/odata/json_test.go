@@ -129,7 +129,7 @@ func TestMetadataLevels(t *testing.T) {
 	}
 	selection, _ := ParseSelection([]byte("n, absent,RowKey,absent"))
 	encoder := Encoder{Level: NoMetadata, Selection: selection}
-	page, _ := encoder.AppendEntities(nil, []entity.Entity{e}, func(int) bool { return true })
+	page, _ := encoder.AppendEntities(nil, []entity.Entity{e}, func(dst []byte, _ int) ([]byte, bool) { return dst, true })
 	if got, want := string(page), `{"value":[{"RowKey":"é \"","n":"1","absent":null}]}`; got != want {
 		t.Errorf("a selection: got %s, want %s", got, want)
 	}
@@ -230,7 +230,12 @@ func benchmarkBodies() map[string][]byte {
 	for i := range 8 {
 		fmt.Fprintf(&many, `"Name%d":"%s","Weight%d":%d.25,"Seen%[1]d":"2026-05-01T12:00:00.123Z","Seen%[1]d@odata.type":"Edm.DateTime",`, i, letters[:16], i, i)
 	}
+	var most strings.Builder
+	for i := range 240 {
+		fmt.Fprintf(&most, `"Property%d":%[1]d,`, i)
+	}
 	return map[string][]byte{
+		"most":    []byte(head + most.String() + `"Last":true}`),
 		"string":  []byte(head + `"Payload":"` + letters + `"}`),
 		"binary":  []byte(head + `"Payload":"` + letters + `","Payload@odata.type":"Edm.Binary"}`),
 		"escapes": []byte(head + `"Payload":"` + strings.Repeat(`{\"key\":\"some value\"},`, 36) + `"}`),

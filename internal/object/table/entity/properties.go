@@ -30,54 +30,102 @@ func (p Properties) Append(name []byte, v Value) Properties {
 	return wire.AppendInt(p, v.Int)
 }
 
-// Next returns the first property, of which there must be one, and those after it.
-func (p Properties) Next() (name []byte, v Value, rest Properties) {
-	r := wire.NewReader(p[1:])
-	v.Type, v.Verbatim = Type(p[0]&^verbatimFlag), p[0]&verbatimFlag != 0
-	name = r.Bytes()
+// cut returns the first property's name and payload, and the properties after it. They have passed their
+// checksum, so it panics if they are malformed. A filter calls it for each property of each row that it reads.
+func (p Properties) cut() (name, payload []byte, rest Properties) {
+	from, to := p.measured(1)
+	name = p[from:to:to]
+	switch t := Type(p[0] &^ verbatimFlag); {
+	case t.holdsBytes():
+		from, to = p.measured(to)
+	case t == Double:
+		from, to = to, to+8
+	default:
+		from = to
+		for p[to] >= continues {
+			to++
+		}
+		to++
+	}
+	return name, p[from:to:to], p[to:]
+}
+
+// continues is set in each byte of a number but its last.
+const continues = 0x80
+
+// measured returns where the bytes lie whose length begins at an index.
+func (p Properties) measured(at int) (from, to int) {
+	length, shift := 0, 0
+	for ; p[at] >= continues; at, shift = at+1, shift+7 {
+		length |= int(p[at]&^continues) << shift
+	}
+	return at + 1, at + 1 + (length | int(p[at])<<shift)
+}
+
+// valueOf takes a property's first byte and its payload.
+func valueOf(tag byte, payload []byte) (v Value) {
+	v.Type, v.Verbatim = Type(tag&^verbatimFlag), tag&verbatimFlag != 0
 	switch {
 	case v.Type.holdsBytes():
-		v.Bytes = r.Bytes()
+		v.Bytes = payload
 	case v.Type == Double:
-		v.Int = int64(binary.LittleEndian.Uint64(r.Fixed(8)))
+		v.Int = int64(binary.LittleEndian.Uint64(payload))
 	default:
-		v.Int = r.Int()
+		v.Int, _ = binary.Varint(payload)
 	}
-	if r.Err() != nil {
-		panic("entity: properties that passed their checksum are malformed")
-	}
-	return name, v, r.Rest()
+	return v
 }
 
 // All yields each property's name and value.
 func (p Properties) All(yield func(name []byte, v Value) bool) {
 	for len(p) > 0 {
-		name, v, rest := p.Next()
-		p = rest
-		if !yield(name, v) {
+		name, payload, rest := p.cut()
+		if !yield(name, valueOf(p[0], payload)) {
 			return
 		}
+		p = rest
 	}
 }
 
 // Lookup returns the value of the named property.
 func (p Properties) Lookup(name []byte) (Value, bool) {
-	for candidate, v := range p.All {
+	for len(p) > 0 {
+		candidate, payload, rest := p.cut()
 		if bytes.Equal(candidate, name) {
-			return v, true
+			return valueOf(p[0], payload), true
 		}
+		p = rest
 	}
 	return Value{}, false
 }
 
 // AppendMerged adds the properties of old that update lacks, and all of update.
 func (p Properties) AppendMerged(old, update Properties) Properties {
-	for name, v := range old.All {
-		if _, replaced := update.Lookup(name); !replaced {
-			p = p.Append(name, v)
-		}
+	replaced := make([][]byte, 0, usualProperties)
+	for name := range update.All {
+		replaced = append(replaced, name)
 	}
-	return append(p, update...)
+	return append(p.appendIf(old, func(name []byte) bool {
+		i := slices.IndexFunc(replaced, func(other []byte) bool { return bytes.Equal(other, name) })
+		if i >= 0 { // A client mostly keeps to one order, so the next name is then found first.
+			replaced[i], replaced = replaced[0], replaced[1:]
+		}
+		return i < 0
+	}), update...)
+}
+
+const usualProperties = 32
+
+// appendIf adds the properties of from whose names are wanted.
+func (p Properties) appendIf(from Properties, wanted func(name []byte) bool) Properties {
+	for len(from) > 0 {
+		name, _, rest := from.cut()
+		if wanted(name) {
+			p = append(p, from[:len(from)-len(rest)]...)
+		}
+		from = rest
+	}
+	return p
 }
 
 // Selection names the properties that a reader wants. Empty means all.
@@ -93,10 +141,5 @@ func (p Properties) AppendSelected(from Properties, wanted Selection) Properties
 	if len(wanted) == 0 {
 		return append(p, from...)
 	}
-	for name, v := range from.All {
-		if wanted.Has(name) {
-			p = p.Append(name, v)
-		}
-	}
-	return p
+	return p.appendIf(from, wanted.Has)
 }

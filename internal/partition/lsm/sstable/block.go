@@ -90,7 +90,7 @@ type blockReader struct {
 func readBlock(block []byte) blockReader {
 	r := wire.NewReader(block)
 	rows := blockReader{headers: r.Bytes(), values: r.Rest(), corrupt: r.Err() != nil}
-	prefetch.OfSlice(rows.headers).FetchToRead()
+	prefetch.OfSlice(rows.headers).Shared().Fetch()
 	return rows
 }
 

@@ -49,15 +49,15 @@ type Cursor struct {
 	end    []byte
 	access Access
 
-	directory     *directory
-	section       *section
-	sectionNumber int
-	blockNumber   int
-	rows          blockReader
-	key, value    []byte
-	hasKey        bool
-	cached        bool
-	err           error
+	directory      *directory
+	section        *section
+	sectionNumber  int
+	blockNumber    int
+	rows           blockReader
+	key, value     []byte
+	hasKey         bool
+	cached, missed bool
+	err            error
 
 	// Blocks that are not cached lie in these buffers, which the cursor reuses.
 	ahead, plain   []byte
@@ -70,6 +70,12 @@ type Cursor struct {
 func (c *Cursor) Reset(ctx context.Context, table *Table, end []byte, access Access) {
 	*c = Cursor{ctx: ctx, table: table, end: end, access: access, key: c.key[:0], ahead: c.ahead, plain: c.plain, sectionNumber: -1}
 }
+
+// SetContext replaces the one that Reset was given.
+func (c *Cursor) SetContext(ctx context.Context) { c.ctx = ctx }
+
+// HasMissed reports whether any block since the Reset was not cached.
+func (c *Cursor) HasMissed() bool { return c.missed }
 
 // Close lets go of the table. A Reset will reuse the cursor's own memory.
 func (c *Cursor) Close() {
@@ -175,6 +181,7 @@ func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	if c.cached {
 		return block, nil
 	}
+	c.missed = true
 	admitted := !c.access.Bulk && c.readAheadBytes <= maxCachedReadAheadBytes && c.table.miss(s, i)
 	if admitted && c.readAheadBytes == 0 && c.table.storage.Cache.HasRoom() {
 		c.readAheadBytes = minReadAheadBytes

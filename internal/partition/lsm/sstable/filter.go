@@ -1,6 +1,11 @@
 package sstable
 
-import "iter"
+import (
+	"iter"
+
+	"strake/internal/partition/keys"
+	"strake/internal/prefetch"
+)
 
 // filter is a Bloom filter that keeps each key's bits within one cache line.
 type filter []byte
@@ -54,5 +59,47 @@ func probes(hash uint64) iter.Seq[uint32] {
 			}
 			state *= goldenRatio
 		}
+	}
+}
+
+// KeySet gathers the keys of several tables, and the boundaries of their partitions, for one Filter. Its zero value is empty.
+type KeySet struct {
+	hashes       []uint64
+	lastBoundary uint64
+}
+
+// maxFilteredKeys bounds the memory of a KeySet and of its Filter.
+const maxFilteredKeys = 128 << 10
+
+// Add takes the next key, in order.
+func (s *KeySet) Add(key []byte) {
+	if len(s.hashes) > maxFilteredKeys {
+		return
+	}
+	if boundary := Hash(keys.Boundary(key)); boundary != s.lastBoundary || len(s.hashes) == 0 {
+		s.hashes, s.lastBoundary = append(s.hashes, boundary), boundary
+	}
+	s.hashes = append(s.hashes, Hash(key))
+}
+
+// Filter returns the zero Filter if there were too many keys.
+func (s *KeySet) Filter() Filter {
+	if len(s.hashes) > maxFilteredKeys {
+		return Filter{}
+	}
+	return Filter{appendFilter(nil, s.hashes)}
+}
+
+// Filter is in memory only. It answers with one miss of the processor's cache, where
+// finding a table's own filter takes about six in turn. The zero Filter admits everything.
+type Filter struct{ bits filter }
+
+// Admits takes the Hash of a key or of a boundary.
+func (f Filter) Admits(hash uint64) bool { return f.bits == nil || f.bits.admits(hash) }
+
+// Fetch asks for the memory that Admits will read, and does not wait.
+func (f Filter) Fetch(hash uint64) {
+	if f.bits != nil {
+		prefetch.Of(f.bits.line(hash)).Shared().Fetch()
 	}
 }

@@ -3,6 +3,7 @@ package conflict
 import (
 	"sync/atomic"
 
+	"strake/internal/flatmap"
 	"strake/internal/wait"
 )
 
@@ -10,7 +11,7 @@ import (
 // Whoever takes several takes them in order, so there is no deadlock.
 type Latches struct {
 	mu   wait.SpinMutex
-	held map[uint64][]chan struct{} // By hash of the name; the values are the queues.
+	held flatmap.Map[[]chan struct{}] // By hash of the name; the values are the queues.
 
 	releases atomic.Uint32
 }
@@ -21,14 +22,11 @@ func (l *Latches) AcquireSoon(name uint64) bool {
 	const mostSpins = 50_000 // Some tens of microseconds.
 	for spins := 0; spins < mostSpins; spins++ {
 		l.mu.Lock()
-		queue, taken := l.held[name]
-		if !taken {
-			l.holdLocked(name, nil)
-		}
-		releases := l.releases.Load()
+		queue, wasFree := l.held.Add(name)
+		hasQueue, releases := len(*queue) > 0, l.releases.Load()
 		l.mu.Unlock()
-		if !taken || len(queue) > 0 {
-			return !taken
+		if wasFree || hasQueue {
+			return wasFree
 		}
 		for spins < mostSpins && l.releases.Load() == releases {
 			spins++
@@ -37,23 +35,15 @@ func (l *Latches) AcquireSoon(name uint64) bool {
 	return false
 }
 
-func (l *Latches) holdLocked(name uint64, queue []chan struct{}) {
-	if l.held == nil {
-		l.held = map[uint64][]chan struct{}{}
-	}
-	l.held[name] = queue
-}
-
 // Acquire waits on turn, which must have room for one, if the latch is taken.
 func (l *Latches) Acquire(name uint64, turn chan struct{}) {
 	l.mu.Lock()
-	queue, taken := l.held[name]
-	if taken {
-		queue = append(queue, turn)
+	queue, wasFree := l.held.Add(name)
+	if !wasFree {
+		*queue = append(*queue, turn)
 	}
-	l.holdLocked(name, queue)
 	l.mu.Unlock()
-	if taken {
+	if !wasFree {
 		<-turn
 	}
 }
@@ -63,11 +53,11 @@ func (l *Latches) Release(names []uint64) {
 	defer l.mu.Unlock()
 	l.releases.Add(1)
 	for _, name := range names {
-		if queue := l.held[name]; len(queue) == 0 {
-			delete(l.held, name)
+		if queue := l.held.Find(name); len(*queue) == 0 {
+			l.held.Delete(name)
 		} else {
-			l.held[name] = queue[1:]
-			queue[0] <- struct{}{}
+			(*queue)[0] <- struct{}{}
+			*queue = (*queue)[1:]
 		}
 	}
 }

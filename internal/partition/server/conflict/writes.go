@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"strake/internal/flatmap"
 	"strake/internal/invariant"
 	"strake/internal/partition/keys"
 	"strake/internal/wait"
@@ -25,8 +26,8 @@ import (
 // It is a state machine, and is safe for concurrent use.
 type Writes struct {
 	mu       wait.SpinMutex
-	byKey    map[uint64]int // How many are active, by hash of their partition key.
-	spanning int            // How many of them count against every key.
+	byKey    flatmap.Map[int] // How many are active, by hash of their partition key.
+	spanning int              // How many of them count against every key.
 
 	// latestDeadline is the latest deadline of any write that has started.
 	latestDeadline time.Duration
@@ -52,10 +53,8 @@ func (a *Writes) Enter(key []byte) Write {
 	w := Write{key: partitionHash(key), Active: true}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.byKey == nil {
-		a.byKey = map[uint64]int{}
-	}
-	a.byKey[w.key]++
+	count, _ := a.byKey.Add(w.key)
+	*count++
 	return w
 }
 
@@ -89,13 +88,13 @@ func (a *Writes) Leave(w *Write) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch count := a.byKey[w.key]; count {
-	case 0:
+	switch count := a.byKey.Find(w.key); {
+	case count == nil:
 		invariant.Broken("a write leaves a partition key that has none")
-	case 1:
-		delete(a.byKey, w.key)
+	case *count == 1:
+		a.byKey.Delete(w.key)
 	default:
-		a.byKey[w.key] = count - 1
+		*count--
 	}
 	if w.Spanning {
 		a.spanning--
@@ -111,5 +110,5 @@ func (a *Writes) InTime(key []byte, now time.Duration) Overlap {
 	if now >= a.latestDeadline {
 		return Overlap{}
 	}
-	return Overlap{WithinKey: a.byKey[hash] > 0 || a.spanning > 0, AcrossKeys: len(a.byKey) > 0}
+	return Overlap{WithinKey: a.byKey.Find(hash) != nil || a.spanning > 0, AcrossKeys: a.byKey.Len() > 0}
 }

@@ -24,8 +24,8 @@ func TestAWriteThatTurnsOutToSpanKeysWaitsAgainAndOnlyOnce(t *testing.T) {
 	}
 	a.Leave(&w)
 	a.Leave(&w)
-	if len(a.byKey) > 0 || a.spanning != 0 {
-		t.Errorf("%d keys and %d spanning writes are still counted", len(a.byKey), a.spanning)
+	if a.byKey.Len() > 0 || a.spanning != 0 {
+		t.Errorf("%d keys and %d spanning writes are still counted", a.byKey.Len(), a.spanning)
 	}
 }
 

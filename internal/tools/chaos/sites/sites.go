@@ -213,7 +213,7 @@ func (s *Sites) awaitSync(ctx context.Context) error {
 		if since.IsZero() {
 			since = accounts.AsOf()
 		}
-		progress, err := site.ReadProgress(ctx, p.To.Accounts.Executor, p.Account, accounts.LinkOf(p.Account).Standing.Term)
+		progress, err := site.ReadProgress(ctx, p.To.Accounts.Executor, p.Account, accounts.LinkOf(p.Account).Site.Term)
 		if err == nil && progress.LastSync.Time().Before(since) {
 			return fmt.Errorf("it is still %+v", progress)
 		}

@@ -1,0 +1,13 @@
+package calendar
+
+import (
+	"testing"
+
+	"strake/internal/wire/wiretest"
+)
+
+func TestEncodedBytes(t *testing.T) {
+	wiretest.Pin(t, map[string]any{
+		"Period": Period{},
+	})
+}

@@ -1,0 +1,24 @@
+# key-beside-data: the package kept the master key among the data
+
+## How it showed
+
+It was found by reading. The systemd unit and the command that `strake init` printed ran a node from one folder, which had its configuration, its keys and its `data_dir`. With the data disk mounted at `/var/lib/strake`, as is usual, that disk had the master key, and the first account's keys too.
+A coordinator also took a key from inside its `data_dir` without a word.
+
+## Cause
+
+A folder was both what the operator gives a node and what the node writes. `--state-dir` moved some of the second, and left the data.
+
+## Fix
+
+A relative `data_dir` starts from `state_dir`, so one flag takes all that a node writes out of its folder. The unit and the printed commands put the folder in `/etc/strake`, and the rest in `/var/lib/strake`. A node that has its `node.toml` in the old place goes on using it, so an upgrade moves no key.
+Every fetch of the master key refuses a file inside `data_dir` or a listed disk. [The options](../encryption.md#where-the-key-lies) say why a file elsewhere on that file system gets only a warning.
+
+## Tests
+
+`TestAMasterKeyAmongTheDataIsRefused` and `TestTheUnitKeepsTheFolderAndTheDataApart`, in `internal/node`. `make test-kubernetes` searches every volume for the master keys.
+
+## What is left
+
+A machine with one disk has the key and the data on it, unless the key comes from a command. So does a node that is started with nothing but `--config`.
+Links are followed to the key and to `data_dir`, but not to a listed disk, which may hang.

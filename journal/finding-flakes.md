@@ -1,0 +1,78 @@
+# Finding the tests that fail by chance
+
+**Tests in virtual time are repeated without the race detector but with its shuffled scheduler, and each comparison that guards a failure records how near it came. That shows a thin margin in ten runs, where a failure takes hundreds.**
+
+## The problem
+
+Two runs of CI each failed one test of about 3,100, and not the same one. Both were faults of the product: [a drain that crossed an append](bugs/unsteady-tests.md#a-drain-whose-fence-crossed-an-append), and [a diluted flush](bugs/diluted-flush.md).
+The second failed about one run in 100. CI takes 370 minutes of processor time, and there were about 550 in which to find any others like it.
+
+## Options
+
+| option | cost of one pass over the tests in virtual time | what it shows |
+| --- | --- | --- |
+| Repeat them as CI runs them. | 135 minutes, in CI's own account | Four passes would find one in 25 of the tests that fail one run in 100. |
+| Repeat them without the race detector. | not measured | Go shuffles its run queues only under the detector, so this tries fewer orders than CI does. |
+| The same, with the shuffling turned on. | 22 minutes, without `TestRandomFaults` | It gave the flush's share a median of 0.280 and a least value of 0.270, against 0.280 and 0.271 under the detector. It finds no data race. |
+| That, and record the margins. | about the same | It ranks the tests that have not failed yet. |
+
+The last was used. Neither part is kept in the source, since one depends on a line of Go's runtime, and both are short:
+
+1. `go test -c -tags invariants -overlay FILE` replaces `runtime/proc.go` with a copy in which `randomizeScheduler` is true.
+2. The same overlay replaces each test file. Wherever an `if` or a `case` leads straight to `Errorf`, `Fatalf` or the like, its `<`, `<=`, `>` and `>=` become calls of a generic function. That appends the place and both values to a file whenever the margin there is the thinnest so far. There are about 1,000 such places.
+3. Each run has a process. For each test and place, the mean of the runs' thinnest margins is divided by their standard deviation. Those under about six are read, and then repeated hundreds of times.
+
+A test got repeats in inverse proportion to the root of its cost, and twice as many if it had changed since 78625918. Scenarios of the simulation got more too.
+
+## What was run
+
+| tests | runs | processor minutes | failures |
+| --- | --- | --- | --- |
+| the 1,926 in virtual time, and the models of the balancer and of credit | about 57,000 | 236 | none, but for a timeout of ours (below) |
+| 533 in real time under `internal`, with the detector | 1,859 | 30 | three, all of our making |
+| 317 of real clusters and of etcd, with the detector, once each | 317 | 48 | four, one of our making |
+
+The last ran four at a time, on eight cores that they shared with the first and with a compiler. The suites `faults`, `slow` and `race-server` were left to CI, as were the dearest tests of upgrades.
+
+## What was found
+
+- [`strake up` did not wait](bugs/up-after-kill.md) for the ports of nodes that had just been killed. The tests kill a whole cluster and start it again in dozens of places.
+- `TestFinalizeThatSomeNodesMiss` and `TestKeysAreRevokedAtEveryStage` had requests wait for 10 to 13 s, and failed no other check. Those that they print reached their sockets 1 to 8 s after they were begun, so the test's own process was starved too.
+  They hold a load to the same 10 s as the fault tests do, but ran among the untimed tests. `test/upgrade` now has the [reserved cores](test-queue.md#reserved-cores). Its limits and its rate are unchanged, and it can still fail on a starved machine.
+
+These are the thinnest margins that vary. None was changed.
+
+| test | runs | median | worst | limit |
+| --- | --- | --- | --- | --- |
+| `TestAFailoverUnderAVerySlowLeaderPassesOverServersThatLackTheTime` | 661 | 8.2 s | 11.4 s | 12 s |
+| `TestAFailoverEndsInTimeThoughTheLeaderIsNearlyASecondAway` | 216 | 7.4 s | 9.3 s | 10 s |
+| `TestACrowdIsKeptFromAnOwnerThatRefusesIt` | 224 | 0.94 s | 1.01 s | 1.1 s |
+| `TestABulkLoadOnVeryNarrowLinksNeverStopsItsRangeForLong` | 66 | 4.9 s | 7.1 s | 10 s |
+| `TestADrainUnderLoadIsQuickAndHardlyFelt` | 216 | 5.8 ms | 10.6 ms | 15 ms |
+
+The first has a thin tail that we cannot bound, and belongs to [an open bug](bugs/patient-leader.md). The steps of the second add up to 9.5 s at most.
+Every open bug that is not listed as intermittent showed in every run of its tests.
+
+## A second look, at the final code
+
+After the day's other changes, the tests in virtual time ran 4,787 more times. At b41838e9 those that were new or changed, and two with thin margins, then ran 100 times each. None failed, and CI passed all its 3,119 tests.
+But with those runs added, two more margins stood out. Both had been hidden by too few runs.
+
+- **`TestASlowRequestIsBlamedOnItsCause` failed one run in 120.** It kills an owner, and demands that half of the next request's time be put down to `retry`. Four runs had passed by about 4%, so that case was repeated, and failed 5 runs of 600.
+  The times were rightly attributed. The failover took 8 ms, and so did the new owner's first write. The test was wrong, since it alone of the five cases did nothing to make its cause slow.
+  It now delays messages to the coordinators by the others' 40 ms, and asserts the same. `retry` then has at least 97% of the time, and it passed 600 runs of 600, and 68 with the detector. [A second reader](second-readings.md) finds it as strict.
+  With the router's pause before a resend charged to another stage, both forms failed 20 runs of 20. With `retry` taken out of `attempt.go` or `credit.go`, the old form failed one run of 20 and the new one none, so this test guards neither.
+- **`TestRangesThatHavePiledUpOnOneNodeAreServedInTime` has a long tail.** A write waited for 9.75 s in one run of eight, and at most 4.3 s in the others. Its limit is 10 s. [Other runs](gaps-at-full-size.md) met that tail too.
+
+## Wrong guesses, and limits
+
+- We expected a recent change to have lowered the flush's share. It had been the same since 0.8.0.
+- A small ratio is often harmless. Several tests sit exactly on a bound that the code enforces, such as 512 connections, and others have two outcomes that are both far from the limit. Each has to be read.
+- Our own limit of ten minutes ended `TestRandomFaults` at its last eight seeds, none having failed. It had taken 29 minutes of processor time by then, and was not repeated.
+- Four failures came from updating the source under programs that were already built. One test compiles the source, and one compares the reference with its own program.
+- The margins say nothing of a test that checks an order or an equality, or of a rare outcome that no run has met. A test that costs over ten seconds ran only a few times.
+
+## A control that rested on one seed
+
+A later whole run failed `TestRandomFaults` with no violation: "the runs had no markers found without encryption". That count shows that the search for plaintext can find some. Among the eight seeds of the race build only seed 4 gives it, and the search looked for the last nine writes, not all of which leave a marker.
+Seven runs of that seed found 3 to 19 markers. The search now looks for the last 65 writes, and 57 runs found 69 to 122. Every encrypted run is searched for the same markers as before, and for 56 more. A second reader found it at least as strict.
