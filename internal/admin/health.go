@@ -36,7 +36,7 @@ type Health struct {
 	Rack         string                      `cbor:"Rack"`
 	Roles        []Role                      `cbor:"Roles"`
 	Version      string                      `cbor:"Version"`
-	NewestFormat format.Version              `cbor:"Knows,omitempty"`
+	NewestFormat format.Version              `cbor:"Reads,omitempty"`
 	State        health.State                `cbor:"State"`   // As its callers find it.
 	Waiting      string                      `cbor:"Waiting"` // What some role has yet to do before it serves.
 	Traffic      map[rest.Kind]traffic.Stats `cbor:"Traffic"` // Nil but on a front-end.
@@ -48,9 +48,10 @@ type Health struct {
 
 	Dashboard string `cbor:"Dashboard,omitempty"` // The URL of its admin port.
 
-	// CommonFormat is the newest format that 0.8.0 and the node both know. That release's finalize goes by it, and so
-	// cannot raise a cluster to format 9 without the steps that this needs. Its own nodes give no NewestFormat.
-	CommonFormat format.Version `cbor:"NewestFormat"`
+	// These are the newest formats that the node shares with 0.8.0 and with 0.9.0. Each release's finalize goes by its own
+	// field alone, and so cannot raise a cluster to a format that it does not know. Their nodes give no NewestFormat.
+	SharedWith080 format.Version `cbor:"NewestFormat"`
+	SharedWith090 format.Version `cbor:"Knows,omitempty"`
 }
 
 // Ready reports whether a load balancer should send the node requests.
@@ -71,7 +72,7 @@ func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
 					return
 				}
 				n.Rack, n.Roles, n.Version, n.Traffic = health.Rack, health.Roles, health.Version, health.Traffic
-				n.Dashboard, n.NewestFormat, n.CertificateExpiry = health.Dashboard, max(health.NewestFormat, health.CommonFormat), timeOrZero(health.CertificateExpiry)
+				n.Dashboard, n.NewestFormat, n.CertificateExpiry = health.Dashboard, max(health.NewestFormat, health.SharedWith090, health.SharedWith080), timeOrZero(health.CertificateExpiry)
 				n.certificateDue = timeOrZero(health.CertificateDue)
 				if health.Waiting != "" {
 					n.State, n.Note, n.presumed = Unready, health.Waiting, false

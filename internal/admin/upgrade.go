@@ -77,6 +77,7 @@ func describeUpgrade(current format.Version, nodes []NodeStatus) Upgrade {
 			}
 		}
 	}
+	u.Next = min(u.Next, format.Newest) // This build lacks the steps of any later one.
 	if u.Next <= current {
 		u.Next = 0
 	}

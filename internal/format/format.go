@@ -2,7 +2,7 @@
 //
 // A cluster keeps its format while its nodes are upgraded one by one, so that any of them can go
 // back to the previous release. The command "strake upgrade finalize" then raises it for good.
-// A node therefore serves at two formats, and package migrate raises earlier ones before it starts.
+// A node therefore serves at several formats, and package migrate raises earlier ones before it starts.
 //
 // Invariants:
 //  1. A Gate never goes back.
@@ -21,11 +21,12 @@ type Version int
 
 // The formats at which a node of this build serves. A new cluster has the newest.
 const (
-	V8 Version = 8
-	V9 Version = 9
+	V8  Version = 8
+	V9  Version = 9
+	V10 Version = 10
 
 	Oldest Version = 8
-	Newest Version = 9
+	Newest Version = 10
 )
 
 // Check fails unless this build can take part in a cluster with that format.
@@ -39,25 +40,29 @@ func (v Version) Check() error {
 // Gate is what one process knows of its cluster's format. All roles of a node share one.
 // A nil or zero Gate has the newest format.
 type Gate struct {
-	behind    atomic.Bool
-	finalized chan struct{} // Closed as it stops being behind.
-	rising    sync.Once
+	behind atomic.Int32 // By how many formats.
+
+	rising  sync.Mutex
+	reached map[Version]chan struct{} // For each format after the first. It is closed as the gate gets there.
 }
 
 // NewGate returns a gate that begins at the given format, or at the nearest that this build serves at.
 func NewGate(v Version) *Gate {
-	g := &Gate{finalized: make(chan struct{})}
-	g.behind.Store(true)
+	g := &Gate{reached: map[Version]chan struct{}{}}
+	g.behind.Store(int32(Newest - Oldest))
+	for later := Oldest + 1; later <= Newest; later++ {
+		g.reached[later] = make(chan struct{})
+	}
 	g.Hear(v)
 	return g
 }
 
 // Version returns the format that this process may write. It costs one atomic load.
 func (g *Gate) Version() Version {
-	if g != nil && g.behind.Load() {
-		return Oldest
+	if g == nil {
+		return Newest
 	}
-	return Newest
+	return Newest - Version(g.behind.Load())
 }
 
 // AtLeast reports whether the cluster is known to have that format or a later one.
@@ -69,16 +74,23 @@ func (g *Gate) Reached(v Version) <-chan struct{} {
 		done := make(chan struct{})
 		close(done)
 		return done
+	} else if g == nil {
+		return nil
 	}
-	return g.finalized
+	return g.reached[v]
 }
 
 // Hear records that the cluster has at least that format. It may be repeated.
 func (g *Gate) Hear(v Version) {
-	if v >= Newest && !g.AtLeast(Newest) {
-		g.rising.Do(func() {
-			g.behind.Store(false)
-			close(g.finalized)
-		})
+	v = min(v, Newest)
+	if g.AtLeast(v) {
+		return
+	}
+	g.rising.Lock()
+	defer g.rising.Unlock()
+	was := g.Version()
+	g.behind.Store(int32(Newest - max(was, v)))
+	for passed := was + 1; passed <= v; passed++ {
+		close(g.reached[passed])
 	}
 }

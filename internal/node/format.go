@@ -10,9 +10,10 @@ import (
 // addFormat records a finalized upgrade on every disk. An earlier release then refuses each of them.
 func (p *process) addFormat() error {
 	p.parts = append(p.parts, part{name: "format", run: infallible(func(ctx context.Context) {
-		if wait.For(ctx, p.format.Reached(format.Newest)) {
+		for next := format.Oldest + 1; next <= format.Newest && wait.For(ctx, p.format.Reached(next)); next++ {
+			next = p.format.Version()
 			for _, label := range p.diskLabels.Range {
-				go label.(*labelKeeper).raiseFormat(format.Newest) // One disk may hang.
+				go label.(*labelKeeper).raiseFormat(next) // One disk may hang.
 			}
 		}
 		<-ctx.Done()

@@ -23,6 +23,7 @@ const (
 	Format6 Release = "38e9842"
 	Format7 Release = "4ec3250f"
 	Format8 Release = "82e5cbd1" // Version 0.8.0.
+	Format9 Release = "78625918" // Version 0.9.0.
 )
 
 var releaseBuilds sync.Mutex

@@ -44,7 +44,7 @@ func TestSamplesOfEveryFormatCanBeRead(t *testing.T) {
 				must.Succeed(t, (&client{Clients: c.Clients(), name: "sample"}).read(t.Context(), round))
 				must.Succeed(t, (&client{Clients: restored.Clients(), name: "sample"}).read(t.Context(), round/2))
 			}
-			if version >= format.V9 {
+			if version >= format.V10 {
 				readBlocks(t, c)
 				readBlocks(t, restored)
 			}

@@ -12,7 +12,7 @@ func (c *cluster) gateOf(addr string) *format.Gate {
 	if c.gates[addr] == nil {
 		c.gates[addr] = format.NewGate(format.Newest)
 		if c.Upgrading {
-			c.gates[addr] = format.NewGate(format.Newest - 1)
+			c.gates[addr] = format.NewGate(format.Oldest)
 		}
 	}
 	return c.gates[addr]

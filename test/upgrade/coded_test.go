@@ -11,7 +11,7 @@ import (
 // With seven racks the run has each blob extent coded as soon as it is sealed, and in the end reads every blob without three racks' fragments.
 // By then all that 0.8.0 stored has been encrypted.
 func TestBlobsAreCodedThroughoutARollingUpgrade(t *testing.T) {
-	tr := beginIn(t, []string{"a", "b", "c", "d", "e", "f", "g"}, 6, nemesis.Kill, nemesis.EmptyDisk, nemesis.Reshape)
+	tr := beginIn(t, atFormat8, []string{"a", "b", "c", "d", "e", "f", "g"}, 6, nemesis.Kill, nemesis.EmptyDisk, nemesis.Reshape)
 	decodeAndRepair := func() {
 		tr.play(nemesis.ErasureOff, nemesis.NodeNamed("an1"), failover)
 		tr.play(nemesis.EmptyDisk, nemesis.NodeNamed("gn1"), 0)

@@ -10,9 +10,6 @@ import (
 	"strake/test/must"
 )
 
-// previous is the release from which a cluster is upgraded node by node.
-const previous = cluster.Format8
-
 // past is a way in which released builds may have left a cluster.
 type past struct {
 	founder, last cluster.Release // The last may have run it without finalizing.
@@ -23,13 +20,16 @@ var (
 	atFormat2      = past{cluster.Format2, cluster.Format2, 2}
 	atFormat6      = past{cluster.Format6, cluster.Format6, 6}
 	atFormat7      = past{cluster.Format7, cluster.Format7, 7}
-	atFormat8      = past{previous, previous, 8}
-	unfinalizedAt6 = past{cluster.Format6, previous, 6}
-	unfinalizedAt7 = past{cluster.Format7, previous, 7}
-	migratedTo7    = past{cluster.Format2, previous, 7}
+	atFormat8      = past{cluster.Format8, cluster.Format8, 8}
+	atFormat9      = past{cluster.Format9, cluster.Format9, 9}
+	unfinalizedAt8 = past{cluster.Format8, cluster.Format9, 8}
+	unfinalizedAt6 = past{cluster.Format6, cluster.Format8, 6}
+	unfinalizedAt7 = past{cluster.Format7, cluster.Format8, 7}
+	migratedTo7    = past{cluster.Format2, cluster.Format8, 7}
 
+	pastsToRoll = []past{atFormat9, atFormat8} // These are upgraded node by node.
 	pastsToStop = []past{atFormat2, atFormat6, atFormat7, unfinalizedAt6, migratedTo7}
-	allPasts    = append([]past{atFormat8}, pastsToStop...)
+	allPasts    = append([]past{atFormat9, unfinalizedAt8, atFormat8}, pastsToStop...)
 )
 
 func eachPast(t *testing.T, pasts []past, test func(t *testing.T, p past, old string)) {
@@ -97,7 +97,7 @@ func restartAll(t *testing.T, binary string, c *cluster.Cluster) {
 
 // The Makefile runs this first, so that no compiler runs beside the tests that have deadlines.
 func TestEarlierReleasesCanBeBuilt(t *testing.T) {
-	for _, release := range []cluster.Release{cluster.Format1, cluster.Format2, cluster.Format6, cluster.Format7, cluster.Format8} {
+	for _, release := range []cluster.Release{cluster.Format1, cluster.Format2, cluster.Format6, cluster.Format7, cluster.Format8, cluster.Format9} {
 		must.Get(cluster.RunWith(release.Binary(t), "--help"))
 	}
 }

@@ -28,7 +28,7 @@ import (
 // failover is long enough for the other nodes to have taken over from one that is paused.
 const failover = 5 * time.Second
 
-// trial is a cluster that the previous release has founded, under a load that is recorded and checked.
+// trial is a cluster that an earlier release has founded, under a load that is recorded and checked.
 type trial struct {
 	*cluster.Cluster
 	t        *testing.T
@@ -37,20 +37,20 @@ type trial struct {
 	faults   uint64
 }
 
-func begin(t *testing.T, seed uint64, faults ...nemesis.Kind) *trial {
-	return beginIn(t, []string{"a", "b", "c", "d"}, seed, faults...)
+func begin(t *testing.T, from past, seed uint64, faults ...nemesis.Kind) *trial {
+	return beginIn(t, from, []string{"a", "b", "c", "d"}, seed, faults...)
 }
 
-func beginIn(t *testing.T, racks []string, seed uint64, faults ...nemesis.Kind) *trial {
+func beginIn(t *testing.T, from past, racks []string, seed uint64, faults ...nemesis.Kind) *trial {
 	t.Parallel()
-	tr := &trial{t: t, old: previous.Binary(t), new: cluster.Binary(t)}
+	tr := &trial{t: t, old: from.last.Binary(t), new: cluster.Binary(t)}
 	tr.Cluster = cluster.InitWith(t, tr.old, racks)
 	for _, id := range tr.IDs("") { // The nemesis harms only nodes that allow faults.
 		path := filepath.Join(tr.Dir, id, local.ConfigFile)
 		must.Succeed(t, os.WriteFile(path, append([]byte("fault_file = 'faults.json'\n"), must.Get(os.ReadFile(path))...), 0o600))
 	}
 	tr.StartNodes(tr.IDs("")...)
-	foundWith(t, previous, tr.Cluster)
+	foundWith(t, from.last, tr.Cluster)
 	var err error
 	tr.run, err = chaos.Begin(context.Background(), chaos.Options{
 		Admin: tr.Admin, Faults: faults, Seed: seed, Rate: min(300, 50*runtime.GOMAXPROCS(0)), Ranges: 8, NodeAttributes: cluster.EndWithParent(),
@@ -188,13 +188,16 @@ func (tr *trial) awaitAccepted(c *caller, line string) {
 
 func (tr *trial) storageNodes() []string { return tr.IDs(admin.Extent) }
 
-func TestRollingUpgradeAndFinalize(t *testing.T) {
-	tr := begin(t, 1, nemesis.Kill, nemesis.Pause)
-	tr.wantFormat(format.V8, 0)
+func TestRollingUpgradeAndFinalize(t *testing.T)            { rollAndFinalize(t, atFormat9) }
+func TestRollingUpgradeAndFinalizeFromFormat8(t *testing.T) { rollAndFinalize(t, atFormat8) }
+
+func rollAndFinalize(t *testing.T, from past) {
+	tr := begin(t, from, 1, nemesis.Kill, nemesis.Pause)
+	tr.wantFormat(from.format, 0)
 	tr.roll(tr.new, tr.IDs(admin.Coordinator)...)
 	tr.wantFinalizeRefused("knows no format after")
 	tr.roll(tr.new, tr.storageNodes()...)
-	tr.wantFormat(format.V8, format.Newest)
+	tr.wantFormat(from.format, format.Newest)
 
 	tr.Kill("dn1")
 	tr.wantFinalizeRefused("no answer from dn1")
@@ -217,17 +220,23 @@ func TestRollingUpgradeAndFinalize(t *testing.T) {
 	n, _ := tr.Node("bn1")
 	tr.Kill(n.ID)
 	_, err := cluster.RunWith(tr.old, n.Command[1:]...)
-	wantError(t, err, "has format 9, and this version of strake knows 6 to 8; it was left untouched")
+	wantError(t, err, map[past]string{
+		atFormat8: "has format 10, and this version of strake knows 6 to 8; it was left untouched",
+		atFormat9: "has format 10, which this version of strake cannot open, since its own is 9; it was left untouched",
+	}[from])
 	tr.Wipe(n.ID) // Now only the others can tell it.
 	_, err = cluster.RunWith(tr.old, n.Command[1:]...)
-	wantError(t, err, "the cluster has format 9")
+	wantError(t, err, "the cluster has format 10")
 	tr.StartNodes(n.ID)
 	tr.awaitHealthy(tr.new)
 }
 
+func TestMixedClusterUnderPauses(t *testing.T)            { pauseMixedCluster(t, atFormat9) }
+func TestMixedClusterUnderPausesFromFormat8(t *testing.T) { pauseMixedCluster(t, atFormat8) }
+
 // The storage nodes go first here, so that old managers command new nodes too.
-func TestMixedClusterUnderPauses(t *testing.T) {
-	tr := begin(t, 2, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
+func pauseMixedCluster(t *testing.T, from past) {
+	tr := begin(t, from, 2, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
 	pauseBothBuilds := func() {
 		tr.play(nemesis.Pause, nemesis.NodeNamed("an1"), failover)
 		tr.play(nemesis.Pause, nemesis.NodeNamed("cn1"), failover)
@@ -237,15 +246,18 @@ func TestMixedClusterUnderPauses(t *testing.T) {
 	tr.crashInto(tr.new, tr.IDs(admin.Coordinator)...)
 	pauseBothBuilds()
 	tr.play(nemesis.Pause, nemesis.Leader, failover)
-	tr.wantFormat(format.V8, 0)
+	tr.wantFormat(from.format, 0)
 }
+
+func TestFinalizeThatSomeNodesMiss(t *testing.T)            { missFinalize(t, atFormat9) }
+func TestFinalizeThatSomeNodesMissFromFormat8(t *testing.T) { missFinalize(t, atFormat8) }
 
 // An owner and a coordinator answer the check of a finalize, and are paused before they hear its outcome.
 // They wake in the old format, with requests in hand, when their peers have long used the new.
-func TestFinalizeThatSomeNodesMiss(t *testing.T) {
-	tr := begin(t, 4, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
+func missFinalize(t *testing.T, from past) {
+	tr := begin(t, from, 4, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
 	tr.roll(tr.new, tr.IDs("")...)
-	tr.wantFormat(format.V8, format.Newest)
+	tr.wantFormat(from.format, format.Newest)
 	finalized := make(chan error, 1)
 	time.AfterFunc(failover/4, func() {
 		n, _ := tr.Node("c1")
@@ -260,8 +272,11 @@ func TestFinalizeThatSomeNodesMiss(t *testing.T) {
 	tr.play(nemesis.Kill, nemesis.Owner, 0)
 }
 
-func TestKeysAreRevokedAtEveryStage(t *testing.T) {
-	tr := begin(t, 5)
+func TestKeysAreRevokedAtEveryStage(t *testing.T)            { revokeAtEveryStage(t, atFormat9) }
+func TestKeysAreRevokedAtEveryStageFromFormat8(t *testing.T) { revokeAtEveryStage(t, atFormat8) }
+
+func revokeAtEveryStage(t *testing.T, from past) {
+	tr := begin(t, from, 5)
 	runRelease(t, tr.old, tr.Cluster, "account", "create", "second")
 	for _, ids := range [][]string{{"an1", "bn1"}, tr.IDs(admin.Coordinator)} {
 		tr.roll(tr.new, ids...)
@@ -287,11 +302,14 @@ func TestKeysAreRevokedAtEveryStage(t *testing.T) {
 	}
 }
 
-func TestGoingBackBeforeFinalize(t *testing.T) {
-	tr := begin(t, 3, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
+func TestGoingBackBeforeFinalize(t *testing.T)            { goBack(t, atFormat9) }
+func TestGoingBackBeforeFinalizeFromFormat8(t *testing.T) { goBack(t, atFormat8) }
+
+func goBack(t *testing.T, from past) {
+	tr := begin(t, from, 3, nemesis.Kill, nemesis.Pause, nemesis.Reshape)
 	ids := slices.Concat(tr.storageNodes(), tr.IDs(admin.Coordinator))
 	tr.crashInto(tr.new, ids...)
-	tr.wantFormat(format.V8, format.Newest)
+	tr.wantFormat(from.format, format.Newest)
 	tr.play(nemesis.Pause, nemesis.NodeNamed("bn1"), failover)
 
 	// What the new commands store must suit the old build too.

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"strake/internal/admin"
+	"strake/internal/format"
 	"strake/test/cluster"
 )
 
 // The primary is killed with a backlog that the earlier release has stored, and goes first, which the manual advises against.
 func TestLinkedSitesAreUpgradedOneAfterTheOther(t *testing.T) {
-	eachPast(t, []past{atFormat7, unfinalizedAt7, atFormat8}, func(t *testing.T, p past, old string) {
+	eachPast(t, []past{atFormat7, unfinalizedAt7, atFormat8, atFormat9}, func(t *testing.T, p past, old string) {
 		east, west := p.up(t), p.up(t)
 		runRelease(t, old, east, "site", "link", east.Account, "--to", west.Dir)
 		var written []string
@@ -45,7 +46,7 @@ func TestLinkedSitesAreUpgradedOneAfterTheOther(t *testing.T) {
 
 		east.Launch()
 		write("upgraded")
-		if p == atFormat8 {
+		if p.format >= format.Oldest {
 			awaitAtWest(secondary)
 			east.JSON(nil, "upgrade", "finalize")
 			write("finalized")
@@ -59,7 +60,7 @@ func TestLinkedSitesAreUpgradedOneAfterTheOther(t *testing.T) {
 
 		west.KillAll()
 		west.Launch()
-		if p != atFormat8 {
+		if p.format < format.Oldest {
 			awaitAtWest(secondary)
 		}
 		west.JSON(nil, "upgrade", "finalize")

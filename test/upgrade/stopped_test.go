@@ -130,7 +130,7 @@ func TestTheMigrationSurvivesACrashAtEachStepAndARebuild(t *testing.T) {
 func TestAClusterThatStoppedInTheMiddleOfAFinalizeIsOpened(t *testing.T) {
 	t.Parallel()
 	c := unfinalizedAt6.init(t, "a", "b", "c")
-	e := fill(t, previous.Binary(t), c)
+	e := fill(t, cluster.Format8.Binary(t), c)
 	e.writeUnflushed()
 	c.Kill("c2", "c3", "bn1", "cn1")
 	for _, id := range []string{"c1", "an1"} {
@@ -171,7 +171,7 @@ func TestANodeThatWasLeftRunningLosesNoWrite(t *testing.T) {
 			}
 		})
 		c.StartNodes(others...)
-		if p.last == previous {
+		if p.last == cluster.Format8 {
 			awaitFormat(t, c, forgotten.DataDir, format.V8)
 			c.JSON(nil, "status", "--wait", "60s")
 		} else {
@@ -193,7 +193,7 @@ func TestANodeThatWasLeftRunningLosesNoWrite(t *testing.T) {
 
 // Format 6 kept no record of a rename, so only its client's retry finishes it. Later ones are finished by the cluster.
 func TestARenameThatWasInterruptedIsFinishedAfterTheUpgrade(t *testing.T) {
-	eachPast(t, []past{atFormat6, unfinalizedAt6, atFormat7, atFormat8}, func(t *testing.T, p past, _ string) {
+	eachPast(t, []past{atFormat6, unfinalizedAt6, atFormat7, atFormat8, atFormat9}, func(t *testing.T, p past, _ string) {
 		c := p.up(t)
 		frontends := c.With(admin.Frontend)
 		renamer := newCallerVia(t, c, frontends[0], c.Account, c.Key)

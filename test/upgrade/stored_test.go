@@ -157,31 +157,31 @@ func TestUpOpensTheDirectoryOfAKilledRelease(t *testing.T) {
 }
 
 func TestTheLastReleaseReadsAllThatIsWrittenBeforeFinalize(t *testing.T) {
-	t.Parallel()
-	old := previous.Binary(t)
-	c := cluster.StartWith(t, old, cluster.Options{Racks: 3, Flags: []string{"--disks", "2"}})
-	c.Stop()
-	c.Up()
-	e := fill(t, cluster.Binary(t), c)
-	e.writeUnflushed()
-	e.plain.do("PUT blob/late/draft?resource=file", "")
-	e.plain.do("PUT blob/late/renamed", "", "x-ms-rename-source: /late/draft")
-	e.facts = e.describe()
-	c.KillAll()
+	eachPast(t, pastsToRoll, func(t *testing.T, p past, old string) {
+		c := cluster.StartWith(t, old, cluster.Options{Racks: 3, Flags: []string{"--disks", "2"}})
+		c.Stop()
+		c.Up()
+		e := fill(t, cluster.Binary(t), c)
+		e.writeUnflushed()
+		e.plain.do("PUT blob/late/draft?resource=file", "")
+		e.plain.do("PUT blob/late/renamed", "", "x-ms-rename-source: /late/draft")
+		e.facts = e.describe()
+		c.KillAll()
 
-	c.UpWith(old)
-	e.wantUnchanged()
-	e.use()
-	runRelease(t, old, c, "verify")
+		c.UpWith(old)
+		e.wantUnchanged()
+		e.use()
+		runRelease(t, old, c, "verify")
 
-	// The mirror and the backups must suit it too.
-	c.Wipe(c.IDs(admin.Coordinator)...)
-	c.StartNodes(c.IDs(admin.Coordinator)...)
-	runRelease(t, old, c, "coordinator", "rebuild")
-	awaitRebuilt(old, c)
-	e.plain.wantBody("firstsecond", "GET blob/box/moved/file")
-	runRelease(t, old, c, "backup", "restore", "--from", e.place, "--key-file", e.keyFile, "--container", "box", "--as", "restored")
-	e.plain.wantBody(noise(1, 5<<20), "GET blob/restored/copy")
+		// The mirror and the backups must suit it too.
+		c.Wipe(c.IDs(admin.Coordinator)...)
+		c.StartNodes(c.IDs(admin.Coordinator)...)
+		runRelease(t, old, c, "coordinator", "rebuild")
+		awaitRebuilt(old, c)
+		e.plain.wantBody("firstsecond", "GET blob/box/moved/file")
+		runRelease(t, old, c, "backup", "restore", "--from", e.place, "--key-file", e.keyFile, "--container", "box", "--as", "restored")
+		e.plain.wantBody(noise(1, 5<<20), "GET blob/restored/copy")
+	})
 }
 
 func TestBackupsOfAReleaseAreRestoredAndContinued(t *testing.T) {
@@ -219,7 +219,7 @@ func TestBackupsOfAReleaseAreRestoredAndContinued(t *testing.T) {
 
 // A release's rebuilds and replacements are recorded in its epochs, labels and certificates.
 func TestAClusterThatAReleaseHasRecoveredIsUpgraded(t *testing.T) {
-	eachPast(t, []past{atFormat2, atFormat6, atFormat7, atFormat8}, func(t *testing.T, p past, old string) {
+	eachPast(t, []past{atFormat2, atFormat6, atFormat7, atFormat8, atFormat9}, func(t *testing.T, p past, old string) {
 		c := p.init(t, "a", "b", "c")
 		all, coordinators := c.IDs(""), c.IDs(admin.Coordinator)
 		writer := newCaller(t, c, c.Account, c.Key)
@@ -292,27 +292,28 @@ func digest(t *testing.T, dir string) map[string]string {
 }
 
 func TestABackupOfTheNewFormatStaysOutOfTheOld(t *testing.T) {
-	t.Parallel()
-	old, place := previous.Binary(t), filepath.Join(t.TempDir(), "backups")
-	c := cluster.StartWith(t, old, cluster.Options{Racks: 3})
-	newCaller(t, c, c.Account, c.Key).do("PUT blob/box?restype=container", "")
-	c.Stop()
-	c.Up()
-	unfinalized := cluster.StartWith(t, old, cluster.Options{Racks: 3})
-	var before, after backup.Report
-	c.JSON(&before, "backup", "create", "--to", place)
-	c.JSON(nil, "upgrade", "finalize")
-	c.JSON(&after, "backup", "create", "--to", place)
+	eachPast(t, pastsToRoll, func(t *testing.T, p past, old string) {
+		place := filepath.Join(t.TempDir(), "backups")
+		c := cluster.StartWith(t, old, cluster.Options{Racks: 3})
+		newCaller(t, c, c.Account, c.Key).do("PUT blob/box?restype=container", "")
+		c.Stop()
+		c.Up()
+		unfinalized := cluster.StartWith(t, old, cluster.Options{Racks: 3})
+		var before, after backup.Report
+		c.JSON(&before, "backup", "create", "--to", place)
+		c.JSON(nil, "upgrade", "finalize")
+		c.JSON(&after, "backup", "create", "--to", place)
 
-	restore := []string{"backup", "restore", "--from", place, "--container", "box", "--dir", unfinalized.Dir, "--id"}
-	_, err := cluster.RunWith(old, append(restore, string(after.ID))...)
-	wantError(t, err, "has format 9")
-	must.Get(cluster.RunWith(old, append(restore, string(before.ID), "--as", "earlier")...))
+		restore := []string{"backup", "restore", "--from", place, "--container", "box", "--dir", unfinalized.Dir, "--id"}
+		_, err := cluster.RunWith(old, append(restore, string(after.ID))...)
+		wantError(t, err, fmt.Sprint("has format ", format.Newest))
+		must.Get(cluster.RunWith(old, append(restore, string(before.ID), "--as", "earlier")...))
 
-	unfinalized.Stop()
-	unfinalized.Up()
-	_, err = cluster.Run(t, append(restore, string(after.ID))...)
-	wantError(t, err, "run strake upgrade finalize first")
-	unfinalized.JSON(nil, "upgrade", "finalize")
-	must.Get(cluster.Run(t, append(restore, string(after.ID))...))
+		unfinalized.Stop()
+		unfinalized.Up()
+		_, err = cluster.Run(t, append(restore, string(after.ID))...)
+		wantError(t, err, "run strake upgrade finalize first")
+		unfinalized.JSON(nil, "upgrade", "finalize")
+		must.Get(cluster.Run(t, append(restore, string(after.ID))...))
+	})
 }

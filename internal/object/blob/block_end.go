@@ -37,10 +37,10 @@ func mayBeRestored(key []byte, versions iter.Seq2[string, uint64]) bool {
 	return at.Term > 1 || at.Role == partition.Secondary || loading.HasFilled(versions)
 }
 
-// wholeness returns a test of uncommitted blocks. Before format 9 it doubts no end, since 0.8.0 may just have stored the block.
+// wholeness returns a test of uncommitted blocks. Before format 10 it doubts no end, since an earlier release may just have stored the block.
 func (b *stages) wholeness() func(block) bool {
 	doubts := sync.OnceValue(func() bool {
-		return b.tx.Format().AtLeast(format.V9) && mayBeRestored(b.boundary, b.tx.MinVersions().All)
+		return b.tx.Format().AtLeast(format.V10) && mayBeRestored(b.boundary, b.tx.MinVersions().All)
 	})
 	return func(k block) bool { return k.hasNoGap() && (k.showsItsEnd() || !doubts()) }
 }

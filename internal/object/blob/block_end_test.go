@@ -24,15 +24,15 @@ func TestABlockThatARestoreMayHaveShortenedIsNotCommitted(t *testing.T) {
 		lastBytes           int
 		old, loses, commits bool // An old block has no stored length.
 	}{
-		"whole, from a backup":               {linked, restored, format.V9, long, true, false, true},
-		"shortened, and then restored again": {restored, restored, format.V9, long, true, true, false},
-		"shortened":                          {direct, restored, format.V9, long, true, true, false},
-		"shortened, and then replicated":     {direct, promoted, format.V9, long, true, true, false},
-		"shortened, with its length":         {direct, restored, format.V9, long, false, true, false},
-		"whole, with its length":             {direct, restored, format.V9, long, false, false, true},
-		"whole, and ending in a short part":  {direct, restored, format.V9, long - 1, true, false, true},
-		"never restored":                     {direct, linked, format.V9, long, true, false, true},
-		"during the upgrade":                 {direct, restored, format.V8, long, true, false, true},
+		"whole, from a backup":               {linked, restored, format.V10, long, true, false, true},
+		"shortened, and then restored again": {restored, restored, format.V10, long, true, true, false},
+		"shortened":                          {direct, restored, format.V10, long, true, true, false},
+		"shortened, and then replicated":     {direct, promoted, format.V10, long, true, true, false},
+		"shortened, with its length":         {direct, restored, format.V10, long, false, true, false},
+		"whole, with its length":             {direct, restored, format.V10, long, false, false, true},
+		"whole, and ending in a short part":  {direct, restored, format.V10, long - 1, true, false, true},
+		"never restored":                     {direct, linked, format.V10, long, true, false, true},
+		"during the upgrade":                 {direct, restored, format.V9, long, true, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
