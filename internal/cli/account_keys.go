@@ -44,6 +44,7 @@ const delegationKeys = "delegation"
 
 func rotateCommand() *cobra.Command {
 	var keyFile *string
+	var reuse bool
 	cmd := onAccounts("rotate NAME key1|key2|delegation", "Replace one key, or revoke all user delegation keys, at once; the others stay good",
 		func(cmd *cobra.Command, a accounts, args []string) error {
 			var key []byte
@@ -55,10 +56,13 @@ func rotateCommand() *cobra.Command {
 				if key, err = readChosenKey(cmd.InOrStdin(), *keyFile); err != nil {
 					return err
 				}
+			} else if reuse {
+				return errors.New("--reuse goes with --key-file")
 			}
-			return rotateKey(cmd, a, args, key)
+			return rotateKey(cmd, a, args, key, reuse)
 		})
 	keyFile = cmd.Flags().String("key-file", "", "a file that holds the new key in Base64, or - for standard input (default: a random key)")
+	cmd.Flags().BoolVar(&reuse, "reuse", false, "take that key even if the account has had it before, and so make all that was signed with it work again")
 	return cmd
 }
 
@@ -97,7 +101,7 @@ func parseKey(text string) ([]byte, error) {
 }
 
 // rotateKey makes a random key if it is given none.
-func rotateKey(cmd *cobra.Command, a accounts, args []string, key []byte) error {
+func rotateKey(cmd *cobra.Command, a accounts, args []string, key []byte, reuse bool) error {
 	if args[1] == delegationKeys {
 		return revokeDelegationKeys(cmd, a, args[0])
 	}
@@ -106,7 +110,15 @@ func rotateKey(cmd *cobra.Command, a accounts, args []string, key []byte) error 
 			continue
 		}
 		a.Configured = account.Union(a.Configured, a.withServed(cmd).Configured)
-		if err := replaceKey(cmd.Context(), a.Registry, a.cluster, args[0], slot, key); err != nil {
+		set := a.SetKey
+		if reuse {
+			set = a.ReuseKey
+		}
+		_, err := set(cmd.Context(), args[0], slot, key)
+		if errors.Is(err, account.ErrKeyUsed) {
+			return fmt.Errorf("%w; if you are sure that it has not leaked, add --reuse", err)
+		}
+		if err := finishReplacement(cmd.Context(), a.Registry, a.cluster, args[0], err); err != nil {
 			return err
 		}
 		if err := showKeys(cmd, a, args); err != nil {
@@ -124,14 +136,18 @@ func revokeDelegationKeys(cmd *cobra.Command, a accounts, name string) error {
 	return report(cmd, map[string]string{"account": name}, "The user delegation keys of %s, and their signatures, have stopped working.", name)
 }
 
-// replaceKey records the new key in the cluster's description even if the old one has yet to be revoked everywhere.
 func replaceKey(ctx context.Context, registry account.Registry, cluster *admin.Cluster, name string, slot int, key []byte) error {
-	rotated, revoking := registry.SetKey(ctx, name, slot, key)
+	_, err := registry.SetKey(ctx, name, slot, key)
+	return finishReplacement(ctx, registry, cluster, name, err)
+}
+
+// finishReplacement takes the outcome of setting a key. It records the keys in the cluster's description even if the old one has yet to be revoked everywhere.
+func finishReplacement(ctx context.Context, registry account.Registry, cluster *admin.Cluster, name string, revoking error) error {
 	if revoking != nil && !errors.Is(revoking, catalog.ErrNotInForce) {
 		return revoking
 	}
-	if rotated.Name == cluster.Account {
-		if err := recordKeys(cluster, rotated, slot); err != nil {
+	if name == cluster.Account {
+		if err := recordKeys(context.WithoutCancel(ctx), registry, *cluster); err != nil {
 			return fmt.Errorf("the key has been replaced, and strake account keys shows it, but %s still has the old one: %w", admin.ClusterFile, err)
 		}
 	}
@@ -141,29 +157,45 @@ func replaceKey(ctx context.Context, registry account.Registry, cluster *admin.C
 	return nil
 }
 
-// recordKeys leaves the other key alone if another command has recorded one meanwhile.
-func recordKeys(cluster *admin.Cluster, rotated account.Account, slot int) error {
-	before := []string{cluster.Key, cluster.SecondKey}
-	return local.Update(cluster, func() error {
-		keys := []string{cluster.Key, cluster.SecondKey}
-		for i := range keys {
-			if i == slot || keys[i] == before[i] {
-				keys[i] = base64.StdEncoding.EncodeToString(rotated.Keys[i])
-			}
+// recordKeys gives the description the keys that the cluster now has for its own account. It stores them only if no other
+// command has recorded any since before they were read. So a slow command puts back no replaced key, which a restore would revive.
+func recordKeys(ctx context.Context, registry account.Registry, cluster admin.Cluster) error {
+	const attempts, timeout = 8, 30 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	errOvertaken := errors.New("other commands keep changing the keys")
+	for range attempts {
+		before, err := admin.Load(cluster.Dir)
+		if err != nil {
+			return err
 		}
-		cluster.SetKeys(keys[0], keys[1])
-		return nil
-	})
-}
-
-// recordKeyIfNew finishes a replaceKey of the cluster's own account that was interrupted.
-func recordKeyIfNew(cluster *admin.Cluster, slot int, key []byte) error {
-	keys, encoded := []string{cluster.Key, cluster.SecondKey}, base64.StdEncoding.EncodeToString(key)
-	if keys[slot] == encoded {
-		return nil
+		rows, err := account.Load(ctx, registry.Executor, account.Snapshot{})
+		if err != nil {
+			return err
+		}
+		own, found := rows.Find(cluster.Account, registry.Configured)
+		if !found {
+			return fmt.Errorf("there is no account %s", cluster.Account)
+		}
+		var keys [account.KeyCount]string
+		for slot, key := range own.Keys {
+			keys[slot] = base64.StdEncoding.EncodeToString(key)
+		}
+		if keys[0] == before.Key && keys[1] == before.SecondKey {
+			return nil
+		}
+		err = local.Update(&cluster, func() error {
+			if cluster.Key != before.Key || cluster.SecondKey != before.SecondKey {
+				return errOvertaken
+			}
+			cluster.SetKeys(keys[0], keys[1])
+			return nil
+		})
+		if err != errOvertaken {
+			return err
+		}
 	}
-	keys[slot] = encoded
-	return local.Update(cluster, func() error { cluster.SetKeys(keys[0], keys[1]); return nil })
+	return errOvertaken
 }
 
 type keyReport struct {

@@ -95,11 +95,11 @@ func (a accountPlan) planKeys() {
 		once(at, &seen, string(key))
 		if slot < len(a.old.Keys) && bytes.Equal(key, a.old.Keys[slot]) {
 			if a.old.Name == a.cluster.Account {
-				a.add(at, "", func(context.Context) error { return recordKeyIfNew(a.cluster, slot, key) })
+				a.add(at, "", func(ctx context.Context) error { return recordKeys(ctx, a.Registry, *a.cluster) }) // An earlier run may have been interrupted.
 			}
 			continue
 		}
-		at.need(!a.present.HasHadKey(a.old.Name, key), "the account has had this key before, and one that has been replaced must not come back")
+		at.need(!a.present.HasHadKey(a.old.Name, key), "%w", account.ErrKeyUsed)
 		a.do(at, "set "+account.KeyName(slot), func(ctx context.Context) error { return replaceKey(ctx, a.Registry, a.cluster, a.old.Name, slot, key) })
 	}
 	if accepts := given(a.wanted.SharedKeys, !a.old.RefusesKeys); accepts == a.old.RefusesKeys {

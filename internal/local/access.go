@@ -100,7 +100,7 @@ func (a Access) settleKey(ctx context.Context, cluster *admin.Cluster) (first, s
 	first, second = encode(own.Keys[0]), encode(own.Keys[1])
 	if wanted := a.key(first); wanted != first && rows.LinkOf(own.Name).Site.Role.TakesWrites() {
 		key, _ := base64.StdEncoding.DecodeString(wanted)
-		_, err = registry.SetKey(ctx, own.Name, 0, key)
+		_, err = registry.ReuseKey(ctx, own.Name, 0, key) // It is fresh, or the emulator's, which has been asked for by name.
 		first = wanted
 	}
 	return first, second, err

@@ -2,7 +2,9 @@ package local
 
 import (
 	"bytes"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -37,5 +39,21 @@ func TestAReleasesSecretsAreDrawnOnceAndOnlyWhenAsked(t *testing.T) {
 	shown := must.Get(certs.Parse(second["depot-nodes"]["short-lived.pem"]))
 	for _, host := range []string{"depot-r1-0.depot-nodes.storage.svc.cluster.local", "depot.storage.svc.cluster.local", "depot", "store.example.com"} {
 		must.Succeed(t, shown.VerifyHostname(host))
+	}
+}
+
+// Kubernetes lets the later of two Secrets replace a file of the earlier without a word.
+func TestNoSecretOfAUserCanReplaceAFileOfTheCluster(t *testing.T) {
+	const templates = "../../deploy/helm/strake/templates/"
+	_, volume, _ := strings.Cut(string(must.Get(os.ReadFile(templates+"_helpers.tpl"))), `{{- define "strake.config"`)
+	volume, _, _ = strings.Cut(volume, "{{- define")
+	sources := regexp.MustCompile(`- secret: .*`).FindAllString(volume, -1)
+	if len(sources) == 0 {
+		t.Fatal("the volume of the configuration has no Secret")
+	}
+	for _, source := range sources {
+		if !strings.Contains(source, ".Release.Name }}-") && !strings.Contains(source, "items:") {
+			t.Errorf("this may bring any file into the cluster's folder: %s", source)
+		}
 	}
 }

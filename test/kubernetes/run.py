@@ -50,7 +50,7 @@ def empty_volumes(pattern):
         shutil.rmtree(path) if os.path.isdir(path) else os.remove(path)
 
 
-VALUES = {"apply": {"file": "[[accounts]]\nname = 'depots'\nkeys = ['file:depots.key']\ncontainers = [{name = 'scans'}]\n", "secrets": ["depots"]}}
+VALUES = {"apply": {"file": "[[accounts]]\nname = 'depots'\nkeys = ['file:key1']\ncontainers = [{name = 'scans'}]\n", "secrets": ["depots"]}}
 
 
 def helm(*flags):
@@ -117,9 +117,10 @@ class Clients:
 step("installing")
 run("helm", "template", "strake", DEPLOY + "/helm/strake", "--set", "monitoring.podMonitor=true", "--set-file", f"monitoring.alerts={DEPLOY}/alerts.yml")
 publish_secrets("create", "--new")
-run("kubectl", "create", "secret", "generic", "depots", "--from-literal=depots.key=" + KEY)
+run("kubectl", "create", "secret", "generic", "depots", "--from-literal=key1=" + KEY)  # The first account's key has that name too.
 helm("--wait", "--wait-for-jobs")
 strake("status", "--wait", "2m")
+assert not any(KEY in open(path).read() for path in glob.glob(f"{WORK}/volumes/*/cluster.json")), "the first account is described with the key of another"
 clients = Clients()
 
 step(f"changing the configuration, and evicting each storage pod, while DNS lags by {DNS_LAG} s")

@@ -165,7 +165,8 @@ class Pod:
             found = self.world.api("GET", f"{kind.lower()}s/{reference['name']}")
             if found["code"] == 404:
                 return False
-            files.update({name: base64.b64decode(text) if kind == "secret" else text.encode() for name, text in found["data"].items()})
+            texts = {item["path"]: found["data"][item["key"]] for item in reference["items"]} if "items" in reference else found["data"]
+            files.update({name: base64.b64decode(text) if kind == "secret" else text.encode() for name, text in texts.items()})
         if files != self.files.get(volume["name"]):
             self.files[volume["name"]], top, version = files, f"{self.root}/{volume['name']}", f"..{time.monotonic_ns()}"
             os.makedirs(f"{top}/{version}")

@@ -36,6 +36,12 @@ func TestOnlyACommandChangesAKey(t *testing.T) {
 	c.Restart(c.IDs(admin.Frontend)...)
 	awaitHealthy(c)
 	c.ExpectKeys(map[string]bool{first: false, chosen: true})
+
+	must.Succeed(t, os.WriteFile(file, []byte(first), 0o600))
+	wantRefusal(t, c, "--reuse", "account", "rotate", c.Account, "key1", "--key-file", file)
+	c.ExpectKeys(map[string]bool{first: false, chosen: true})
+	c.JSON(nil, "account", "rotate", c.Account, "key1", "--key-file", file, "--reuse")
+	c.ExpectKeys(map[string]bool{first: true, chosen: false})
 }
 
 // The commands that the refusal names need running nodes. All files name such a key once a loss has taken its rotation.

@@ -60,7 +60,7 @@ tls:
 apply:
   file: ""
   prune: false
-  secrets: []  # The files of these Secrets lie beside it.
+  secrets: []  # The files of these Secrets lie beside it, and no others, so no two of them may have one name.
 
 monitoring:
   podMonitor: false  # It needs the Prometheus operator, as the alerts do.

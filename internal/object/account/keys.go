@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -61,16 +62,32 @@ func (g Registry) Rotate(ctx context.Context, name string, slot int) (Account, e
 	return g.SetKey(ctx, name, slot, nil)
 }
 
-// SetKey is Rotate with a key that the operator has chosen, or with a fresh one if that is nil.
+// ErrKeyUsed refuses a key that the account has had, or that is its other key.
+var ErrKeyUsed = errors.New("the account has had this key before, and one that has been replaced must not come back")
+
+// SetKey is Rotate with a key that the operator has chosen, or with a fresh one if that is nil. It may fail with ErrKeyUsed.
 func (g Registry) SetKey(ctx context.Context, name string, slot int, key []byte) (Account, error) {
+	return g.setKey(ctx, name, slot, key, false)
+}
+
+// ReuseKey is SetKey for an operator who knows that the account may have had the key, and wants it back.
+func (g Registry) ReuseKey(ctx context.Context, name string, slot int, key []byte) (Account, error) {
+	return g.setKey(ctx, name, slot, key, true)
+}
+
+func (g Registry) setKey(ctx context.Context, name string, slot int, key []byte, mayBeUsed bool) (Account, error) {
 	if slot < 0 || slot >= KeyCount {
 		return Account{}, fmt.Errorf("an account has only %d keys", KeyCount)
 	}
 	return g.change(ctx, name, func(s Snapshot) (record, error) {
 		r, err := g.ownRecord(s, name)
-		if err == nil {
-			err = g.replaceKey(s, &r, slot, key)
+		if err != nil {
+			return r, err
 		}
+		if key != nil && !mayBeUsed && !bytes.Equal(key, r.Keys[slot]) && r.knows(key) {
+			return r, ErrKeyUsed
+		}
+		err = g.replaceKey(s, &r, slot, key)
 		return r, err
 	})
 }

@@ -86,7 +86,7 @@ func (k keyed) expectStarts(pairs ...string) {
 }
 
 func (k keyed) set(slot int, letter string) {
-	must.Get(k.SetKey(k.Context(), "acme", slot, []byte(letter)))
+	must.Get(k.ReuseKey(k.Context(), "acme", slot, []byte(letter)))
 }
 
 func (k keyed) store(r record) { expect(k.T, k.load().store(k.Context(), k.rows, r), "") }

@@ -46,17 +46,38 @@ volumeMounts:
   - {name: data, mountPath: /data}
 {{- end }}
 
-{{/* The volume of the configuration. The argument is a list of the root and the names of further Secrets. */}}
+{{/*
+The volume of the configuration. The argument is a list of the root and the component's name.
+Of two files with one name Kubernetes keeps the later, so a Secret that Strake has not made gives only the files that are named here.
+*/}}
 {{- define "strake.config" -}}
+{{- $root := first . -}}
 name: config
 projected:
   defaultMode: 288  # Its owner and its group may read it.
   sources:
-    - configMap: {name: {{ (first .).Release.Name }}}
-    - secret: {name: {{ (first .).Release.Name }}-nodes}
-    {{- range compact (rest .) }}
-    - secret: {name: {{ . }}}
+    - configMap: {name: {{ $root.Release.Name }}}
+    - secret: {name: {{ $root.Release.Name }}-nodes}
+    {{- if eq (last .) "coordinator" }}
+    - secret: {name: {{ $root.Release.Name }}-coordinators}
+    {{- else if $root.Values.tls.httpsSecret }}
+    - secret: {name: {{ quote $root.Values.tls.httpsSecret }}, items: [{key: tls.crt, path: tls.crt}, {key: tls.key, path: tls.key}]}
     {{- end }}
+    {{- if eq (last .) "operator" }}
+    - secret: {name: {{ $root.Release.Name }}-operator}
+    {{- end }}
+{{- end }}
+
+{{/* The volume of the file for strake apply, and of its Secrets. It has none of the cluster's own files. */}}
+{{- define "strake.declared" -}}
+name: declared-accounts
+projected:
+  defaultMode: 288
+  sources:
+    {{- range compact .Values.apply.secrets }}
+    - secret: {name: {{ quote . }}}
+    {{- end }}
+    - configMap: {name: {{ .Release.Name }}, items: [{key: apply.toml, path: apply.toml}]}
 {{- end }}
 
 {{/* What a node's container has besides. The argument is a list of the root, its configuration and its rack. */}}

@@ -34,7 +34,7 @@ spec:
             - {name: rpc, containerPort: 10004}
           resources: {{ toJson .Values.coordinators.resources }}
       volumes:
-        - {{ include "strake.config" (list . (printf "%s-coordinators" .Release.Name)) | nindent 10 }}
+        - {{ include "strake.config" (list . "coordinator") | nindent 10 }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {{ include "strake.claim" .Values.coordinators | nindent 8 }}

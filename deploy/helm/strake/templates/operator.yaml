@@ -1,4 +1,4 @@
-{{- $config := include "strake.config" (concat (list . (printf "%s-operator" .Release.Name) .Values.tls.httpsSecret) .Values.apply.secrets) -}}
+{{- $config := include "strake.config" (list . "operator") -}}
 # This is the cluster's directory. It outlasts the release, because its record of the founding keeps an emptied cluster from being founded again.
 apiVersion: v1
 kind: PersistentVolumeClaim
@@ -64,8 +64,12 @@ spec:
       {{- if .Values.apply.file }}
       containers:
         - name: apply {{ include "strake.container" . | nindent 10 }}
-          args: [apply, /etc/strake/apply.toml, --dir, /data, --prune={{ .Values.apply.prune }}]
+            - {name: declared-accounts, mountPath: /etc/declared, readOnly: true}
+          args: [apply, /etc/declared/apply.toml, --dir, /data, --prune={{ .Values.apply.prune }}]
       {{- end }}
       volumes:
+        {{- if .Values.apply.file }}
+        - {{ include "strake.declared" . | nindent 10 }}
+        {{- end }}
         - {{ $config | nindent 10 }}
         - {name: data, persistentVolumeClaim: {claimName: {{ .Release.Name }}-operator}}

@@ -44,7 +44,7 @@ spec:
             preStop: {sleep: {seconds: 5}}  # It serves until the Service has let go of it.
           resources: {{ toJson $.Values.storage.resources }}
       volumes:
-        - {{ include "strake.config" (list $ $.Values.tls.httpsSecret) | nindent 10 }}
+        - {{ include "strake.config" (list $ "storage") | nindent 10 }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {{ include "strake.claim" $.Values.storage | nindent 8 }}
