@@ -196,6 +196,9 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [trigger-cannot-start](trigger-cannot-start.md) | A blob trigger of Azure Functions could not start. | fixed |
 | [staged-blob-has-no-lease](staged-blob-has-no-lease.md) | A blob that had only uncommitted blocks could not be leased. | fixed |
 | [large-blob-refused](large-blob-refused.md) | A block blob ended at about 800 GiB, or 87 GiB beside a crowd, and only its commit said so. | fixed |
+| [cleared-copy-loses-pages](cleared-copy-loses-pages.md) | Two versions of a copied page blob shared their pages, and deleting one destroyed the other. | fixed |
+| [long-commit-overwrites](long-commit-overwrites.md) | A large commit, copy or rename that had been given up on overwrote a much later write. | fixed |
+| [whole-read-gets-416](whole-read-gets-416.md) | A read with no range got 416. | fixed |
 
 ## Tables, queues and the catalog
 

@@ -110,6 +110,9 @@ var objectMutations = []mutation{
 	{9, "a page blob shares its segments",
 		one("object/blob/protection.go", "h.Type != PageBlob {", "true {")},
 
+	{14, "a write in steps replaces a blob that has been written since",
+		one("object/blob/baseline.go", "err != nil || state == b.trailer.baseline {", "err != nil || state != \"\" {")},
+
 	{19, "a transfer is committed without some of its parts",
 		one("object/blob/transfer.go", "err == nil && stored.parts != t.parts {", "false {")},
 }

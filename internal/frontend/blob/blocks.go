@@ -94,6 +94,7 @@ func (c *call) putBlockList() error {
 	if err != nil {
 		return err
 	}
+	c.ref = blob.WithBaseline(c.ref)
 	receipt, err := blob.Renewing(c.ref, c.goOn).PutBlockList(c.r.Context(), choices, attributes, k)
 	sums.report(c.w)
 	c.w.SetBool("x-ms-request-server-encrypted", c.IsEncrypted())

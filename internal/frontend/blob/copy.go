@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"strake/internal/format"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
@@ -46,12 +47,12 @@ func (c *call) copyBlob() (err error) {
 	if err := c.r.RefuseHeaders("x-ms-source-range"); err != nil {
 		return err
 	}
-	target, copier := c.ref, NewCopier()
+	target, copier := blob.WithBaseline(c.ref), NewCopier()
 	for range maxAttempts {
+		c.ref = target
 		if err = c.attemptCopy(copier); rest.CodeOf(err) != blob.Changed {
 			break
 		}
-		c.ref = target
 	}
 	return err
 }
@@ -149,14 +150,12 @@ func answerCopy(c *call, p *blob.Properties, receipt blob.Receipt) error {
 
 // locate finds all of a copy's source, and fails with the codes that Copy Blob has.
 func (s source) locate(ctx context.Context) (*blob.Content, error) {
-	locate := func(within blob.Range) (*blob.Content, error) {
+	content, err := blob.ReadAnySize(blob.Range{}, func(within blob.Range) (*blob.Content, error) {
 		return blob.LocatePart(ctx, s.ref, s.snapshot, within, s.conditions)
-	}
-	content, err := locate(blob.Range{})
-	if blob.NeedsSteps(s.ref, err) {
-		content, err = blob.Unlocated(blob.Range{}, locate)
-	}
+	})
 	switch {
+	case err == nil && content.InParts && !s.ref.Container.Format.AtLeast(format.V9):
+		return nil, sourceFailure(errTooFragmented)
 	case unmet(err) && s.conditions == blob.Conditions{IfTags: s.conditions.IfTags}:
 		return nil, err
 	case unmet(err):

@@ -8,7 +8,6 @@ import (
 	"strake/internal/admission"
 	"strake/internal/buffer"
 	"strake/internal/frontend/httpd"
-	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -226,7 +225,7 @@ func (d *download) fillFromNextPart() error {
 	if d.unlocated.Left.Len() == 0 {
 		return io.EOF
 	} else if d.locate == nil {
-		return rest.Fail("BlobTooFragmented", "")
+		return errTooFragmented
 	}
 	part, err := d.unlocated.Next(d.locate)
 	if err != nil {

@@ -91,11 +91,7 @@ func (c *call) getBlob() error {
 
 // readForClient leaves a download to find its pieces as it goes, if they are too many for one command.
 func readForClient(c *call, snapshot blob.Ticks, within blob.Range, k blob.Conditions) (*blob.Content, error) {
-	content, err := c.ref.Read(c.r.Context(), snapshot, within, k)
-	if err != nil && blob.IsTooFragmented(err) {
-		return blob.Unlocated(within, func(first blob.Range) (*blob.Content, error) { return c.ref.Read(c.r.Context(), snapshot, first, k) })
-	}
-	return content, err
+	return blob.ReadAnySize(within, func(part blob.Range) (*blob.Content, error) { return c.ref.Read(c.r.Context(), snapshot, part, k) })
 }
 
 // wholeIfChanged follows the read of a range, which gave part or partErr. It returns the whole blob unless that is

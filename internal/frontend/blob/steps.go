@@ -13,11 +13,32 @@ import (
 // goOn gives a request of many steps the time for another, for as long as its client waits and its credentials hold.
 func (c *call) goOn() (context.Context, error) {
 	c.r.LeaveLoops()
-	c.r.Prolong()
-	return c.r.Renew(), c.r.Recheck()
+	var err error
+	if c.r.OnlyReads() {
+		c.r.Prolong()
+	} else {
+		err = ProlongWrite(c.r, c.ref)
+	}
+	return c.r.Renew(), cmp.Or(err, c.r.Recheck())
 }
 
-var errChangedMidway = rpc.Errorf(rpc.Unavailable, "the blob has changed while it was read in parts")
+// ProlongWrite lets a request go on towards replacing a blob, unless that has been written since the request was still young.
+// The Ref must come from blob.WithBaseline. A life that has ended is not prolonged, so the baseline is taken within the first.
+func ProlongWrite(r *rest.Request, to blob.Ref) error {
+	if !rest.NeedsProlonging(r) {
+		return nil
+	}
+	err := blob.ConfirmBaseline(r.Renew(), to)
+	if err == nil {
+		r.Prolong()
+	}
+	return err
+}
+
+var (
+	errChangedMidway = rpc.Errorf(rpc.Unavailable, "the blob has changed while it was read in parts")
+	errTooFragmented = rest.Fail("BlobTooFragmented", "")
+)
 
 // readerOf reads parts of one state of a blob.
 func readerOf(whole *blob.Content, read func(blob.Range) (*blob.Content, error)) func(blob.Range) (*blob.Content, error) {
@@ -65,7 +86,7 @@ func copyInParts(c *call, copier *Copier, s source, whole *blob.Content, p blob.
 
 func copyPart(c *call, copier *Copier, transfer *blob.Transfer, part *blob.Content) error {
 	defer c.Hold(part)()
-	for pieces := range slices.Chunk(part.Pieces, blob.MaxCopiedPieces) {
+	for pieces := range slices.Chunk(part.Pieces, blob.MaxCopiedPieces()) {
 		ctx, err := c.goOn()
 		if err == nil {
 			_, err = copier.Copy(c.r, c.Streams, c.ref, pieces, func(to blob.Ref) (blob.Receipt, error) {

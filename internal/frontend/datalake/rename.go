@@ -148,6 +148,7 @@ func (n *renaming) begin(locked *intentLock) error {
 
 // moveFile moves the locked source to the request's path, in the place of what was found there.
 func (n *renaming) moveFile(source *intentLock, existing found) error {
+	n.path = blob.WithBaseline(n.path)
 	err := n.copyLocked(&mover{source: source, to: n.path, conditions: n.Source, goOn: n.extendForParts}, func(m *mover) error {
 		if _, err := n.relabel(&m.Properties); err != nil {
 			return err
@@ -176,9 +177,13 @@ func (n *renaming) moveFile(source *intentLock, existing found) error {
 	return err
 }
 
-func (n *renaming) extendForParts() error {
-	n.extend()
-	return nil
+// extendForParts is extend for the rename of one file.
+func (n *renaming) extendForParts() (err error) {
+	if !n.followsContinuations() {
+		err = blobapi.ProlongWrite(n.r, n.path)
+	}
+	n.life.Renew()
+	return err
 }
 
 // receiveFile puts the source at the request's path, in the place of what was found there.

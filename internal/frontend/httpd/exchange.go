@@ -183,6 +183,9 @@ func (x *Exchange) FreshContext() context.Context { return x.server.deadlines.Fr
 // so that a long copy may still write. It does not bring back a request whose life is over.
 func (x *Exchange) CountAsArrival() { x.conn.caller.countAsArrival() }
 
+// NeedsProlonging reports whether the request has used so much of its life that Prolong would try to begin that afresh.
+func (x *Exchange) NeedsProlonging() bool { return time.Since(x.conn.caller.Arrived()) >= prolongAfter }
+
 // Prolong lets a request that is making progress go on writing, for as long as its client shows that it
 // has not closed. Only the handler's goroutine may call it, and only while no write is under way.
 func (x *Exchange) Prolong() {

@@ -248,6 +248,9 @@ func (r *Request) limitBy(limit context.Context) context.Context {
 // CountAsArrival is httpd.Exchange.CountAsArrival.
 func (r *Request) CountAsArrival() { r.exchange.CountAsArrival() }
 
+// NeedsProlonging is httpd.Exchange.NeedsProlonging.
+func NeedsProlonging(r *Request) bool { return r.exchange.NeedsProlonging() }
+
 // Prolong is httpd.Exchange.Prolong.
 func (r *Request) Prolong() { r.exchange.Prolong() }
 

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"strake/internal/partition"
@@ -20,30 +19,68 @@ type Absence string
 func (a *Absence) code(c *codec) { text(c, a) }
 
 // NoteAbsence returns the same name twice only if the blob has not existed in between.
-func NoteAbsence(ctx context.Context, r Ref) (absence Absence, err error) {
-	err = r.call(ctx, noteAbsenceCommand, &none{}, nil, &absence)
-	if _, refused := errors.AsType[*partition.Refusal](err); err != nil && !refused && !rpc.NotApplied(err) { // It changes nothing that can be seen.
-		err = rpc.Errorf(rpc.Unavailable, "noting that a blob is absent: %v", err)
+func NoteAbsence(ctx context.Context, r Ref) (Absence, error) {
+	now, err := note(ctx, r)
+	return now.absence, err
+}
+
+// noted is a blob's state, by which a long request can tell later whether the blob has been written.
+type noted struct {
+	absence  Absence
+	baseline string // Release 0.9.0 sends none.
+}
+
+func (n *noted) code(c *codec) {
+	n.absence.code(c)
+	if !c.decoding || c.in.Len() > 0 {
+		text(c, &n.baseline)
 	}
-	return absence, err
+}
+
+func note(ctx context.Context, r Ref) (now noted, err error) {
+	err = r.call(ctx, noteAbsenceCommand, &none{}, nil, &now)
+	if isFailure(err) && !rpc.NotApplied(err) { // It changes nothing that can be seen.
+		err = rpc.Errorf(rpc.Unavailable, "noting the state of a blob: %v", err)
+	}
+	return now, err
 }
 
 var noteAbsenceCommand = define(partition.Command{Op: 0xc6, Name: "blob.note-absence", Effect: partition.Writes},
-	func(b *rows, _ *none) (Absence, error) {
+	func(b *rows, _ *none) (now noted, err error) {
 		b.lock()
-		var h head
-		if _, found, err := b.get(b.key(headRow), &h); err != nil || found && h.Deleted == 0 {
-			return "", err
+		h := new(head)
+		_, found, err := b.get(b.key(headRow), h)
+		if err == nil && (!found || h.Deleted != 0) {
+			h = nil
+			now.absence, err = renewAbsence(&b.rowStore)
 		}
-		note, live, err := b.loadIntentLock()
-		switch {
-		case err != nil:
-			return "", err
-		case live:
-			return "", errIntentLocked
-		case note.id == "" || note.since != 0:
-			note = intentLock{id: string(b.now.AppendETag(nil))}
+		if err == nil {
+			now.baseline, err = b.baselineOf(h, now.absence)
 		}
-		b.put(b.key(intentLockRow), &note, nil, absenceLife)
-		return Absence(note.id), nil
+		return now, err
 	})
+
+func renewAbsence(b *rowStore) (Absence, error) {
+	held, live, err := b.loadIntentLock()
+	switch {
+	case err != nil:
+		return "", err
+	case live:
+		return "", errIntentLocked
+	case !held.isAbsence():
+		held = intentLock{id: string(b.now.AppendETag(nil))}
+	}
+	b.put(b.key(intentLockRow), &held, nil, absenceLife)
+	return Absence(held.id), nil
+}
+
+func (k *intentLock) isAbsence() bool { return k.id != "" && k.since == 0 }
+
+// endAbsence is for the delete of a blob that has had nothing but uncommitted blocks.
+func endAbsence(b *rowStore) error {
+	held, _, err := b.loadIntentLock()
+	if held.isAbsence() {
+		b.delete(b.key(intentLockRow))
+	}
+	return err
+}

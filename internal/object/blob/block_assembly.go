@@ -11,9 +11,6 @@ import (
 
 // A block list that has too many pieces for one command is assembled as the segments of a Transfer, which its last step makes the blob's.
 
-// maxStepBlocks bounds the arguments of a step.
-const maxStepBlocks = 4096
-
 // chosenBlock is one entry of a list, once its block has been found.
 type chosenBlock struct {
 	id         []byte
@@ -43,19 +40,13 @@ func (a *assembly) code(c *codec) {
 	a.state.code(c)
 }
 
-// loadAssembly refuses one whose blocks have changed since they were chosen.
-func loadAssembly(b *rows, a *assembly) (h *head, s stage, t transferred, err error) {
+// sources refuses an assembly whose blocks have changed since they were chosen.
+func (a *assembly) sources(b *rows) (h *head, s stage, err error) {
 	h, s, err = blockSources(b, a.importID)
 	if err == nil && blockStateOf(h, s) != a.state {
 		err = errOvertaken
 	}
-	if err == nil {
-		t, err = a.transfer.load(&b.rowStore)
-	}
-	if t.layout.id == 0 {
-		t.layout = b.layouts.newLayout(nil, 0)
-	}
-	return h, s, t, err
+	return h, s, err
 }
 
 func assembleInSteps(ctx context.Context, r Ref, list *putBlockListArgs, importID string) (Receipt, error) {
@@ -74,7 +65,7 @@ func assembleInSteps(ctx context.Context, r Ref, list *putBlockListArgs, importI
 		if err = cmp.Or(err, ended); err == nil {
 			receipt, err = giving(r, list.attributes.Tags).write(last, commitAssemblyCommand, &commitAssemblyArgs{putBlockListArgs{list.Conditions, list.attributes, nil}, a, size}, nil)
 		}
-		if refusalCode(err) != "" && ended == nil {
+		if refusalCode(err) != "" {
 			_ = a.transfer.Abort(last, r) // Otherwise it expires, as it does after a failure.
 		}
 		return receipt, err
@@ -120,8 +111,9 @@ var assembleCommand = define(partition.Command{Op: 0xeb, Name: "blob.assemble", 
 // assembleStep goes on from where the transfer has got, so it can be repeated.
 func assembleStep(b *rows, a *assembleArgs) (assembled, error) {
 	b.lock()
-	h, s, t, err := loadAssembly(b, &a.assembly)
-	if err != nil {
+	h, s, err := a.sources(b)
+	t, transferErr := a.transfer.load(&b.layouts)
+	if err := cmp.Or(err, transferErr); err != nil {
 		return assembled{}, err
 	}
 	var pieces []Piece
@@ -186,8 +178,9 @@ func commitAssembly(b *rows, a *commitAssemblyArgs) (_ Receipt, err error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	_, _, t, err := loadAssembly(b, &a.assembly)
-	if err == nil && t.layout.tailFrom != a.size {
+	_, _, err = a.sources(b)
+	t, transferErr := a.transfer.take(&b.layouts)
+	if err = cmp.Or(err, transferErr); err == nil && t.layout.tailFrom != a.size {
 		err = errOvertaken
 	}
 	if err == nil && a.importID != "" {
@@ -196,7 +189,5 @@ func commitAssembly(b *rows, a *commitAssemblyArgs) (_ Receipt, err error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	b.delete(a.transfer.key(&b.rowStore))
-	t.layout.born = b.now
 	return replaceByBlocks(b, old, a.list.attributes, t.layout, a.size)
 }

@@ -81,7 +81,7 @@ func (p *outlinePage) code(c *codec) {
 // blockSources returns what a block list would take its blocks from. An import takes none from the blob.
 func blockSources(b *rows, importID string) (h *head, s stage, err error) {
 	if importID != "" {
-		t, err := (&Transfer{id: importID}).load(&b.rowStore)
+		t, err := (&Transfer{id: importID}).load(&b.layouts)
 		return nil, t.stage, err
 	}
 	if h, err = b.findHead(0); err == nil {

@@ -88,6 +88,7 @@ type Ref struct {
 	formerLockID string
 	neverWaits   bool
 	renew        func() (context.Context, error) // See Renewing.
+	baseline     *baseline                       // See WithBaseline.
 }
 
 // addressing is what a Ref adds to every command, ahead of its own arguments.
@@ -114,6 +115,7 @@ type trailer struct {
 	immutability Immutability // What the request asks for.
 	capture      capture
 	indexed      indexedTags
+	baseline     string // See WithBaseline. It is left out if it is empty.
 }
 
 func (t *trailer) code(c *codec) {
@@ -123,6 +125,9 @@ func (t *trailer) code(c *codec) {
 	t.immutability.code(c)
 	t.capture.code(c)
 	t.indexed.code(c)
+	if t.baseline != "" || c.decoding && c.in.Len() > 0 {
+		text(c, &t.baseline)
+	}
 }
 
 // Locate returns the boundary of a blob's rows. Only its container need exist.
@@ -142,7 +147,7 @@ func (r Ref) execute(ctx context.Context, command *partition.Command, args messa
 		c := codec{out: make([]byte, 0, usualMessageBytes)}
 		(&addressing{r.Version, settings.Protection, r.precondition, r.lockID}).code(&c)
 		args.code(&c)
-		(&trailer{r.delivery, r.resumes, policy, r.immutability, r.Container.capture(settings.Watches), tags.indexedTags}).code(&c)
+		(&trailer{r.delivery, r.resumes, policy, r.immutability, r.Container.capture(settings.Watches), tags.indexedTags, r.baseline.demanded()}).code(&c)
 		return c.out
 	}
 	send := func() ([]byte, error) {

@@ -127,11 +127,16 @@ func replaceByCopy(b *rows, old *head, a *copyArgs) (Receipt, error) {
 	if err := b.settle(&a.copied, a.properties.Type); err != nil {
 		return Receipt{}, err
 	}
-	a.properties.Origin.Completed, a.properties.Origin.Size = b.now, a.properties.Size
-	receipt, err := b.replace(old, a.properties, a.pieces)
-	s := stage{id: b.now} // The old one has just been dropped.
+	s := stage{id: b.now}
 	b.stages.addBlocks(&s, blocksOf(a.staged))
-	b.stages.saveStage(s)
+	return completeCopy(b, old, a.properties, b.layouts.newLayout(a.pieces, b.now), s)
+}
+
+// completeCopy is the end of every copy, whether this command has stored its pieces and its uncommitted blocks, or earlier ones have.
+func completeCopy(b *rows, old *head, p Properties, l layout, s stage) (Receipt, error) {
+	p.Origin.Completed, p.Origin.Size = b.now, p.Size
+	receipt, err := b.replaceWith(old, p, l)
+	b.stages.saveStage(s) // The old one has just been dropped.
 	return receipt, err
 }
 

@@ -28,7 +28,7 @@ func (f *fixture) gapsWithout(lost int) (found []Gap, spans int) {
 }
 
 func TestAGapIsFoundExactlyWhereASpanWasLost(t *testing.T) {
-	const writes = 3*maxTailPieces + 10
+	writes := 3*maxTailPieces + 10
 	for _, kind := range []Type{AppendBlob, PageBlob} {
 		f := newFixture(t)
 		f.ok(f.put(Creation{Type: kind, Size: map[Type]int64{PageBlob: 1 << 30}[kind]}))

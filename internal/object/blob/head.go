@@ -161,9 +161,9 @@ func (b *rows) replaceable(k *Conditions) (*head, error) {
 	case old == nil:
 		s, err := b.stages.leasedStage()
 		b.stagedLease = s.lease
-		return nil, cmp.Or(err, k.admitFirst(s.lease, b.run), b.precondition.check(&Properties{}))
+		return nil, cmp.Or(err, k.admitFirst(s.lease, b.run), b.precondition.check(&Properties{}), b.admitBaseline(nil))
 	}
-	return old, cmp.Or(k.admitCreate(&old.Properties, b.run), b.precondition.check(&old.Properties), b.admitChange(old, replacing))
+	return old, cmp.Or(k.admitCreate(&old.Properties, b.run), b.precondition.check(&old.Properties), b.admitChange(old, replacing), b.admitBaseline(old))
 }
 
 // replaceableBy is replaceable for a new blob of a type, which any old one must have too.

@@ -39,12 +39,11 @@ func (b *rows) importBlock(a *importBlockArgs) error {
 		return err
 	}
 	b.lock()
-	t, transferErr := a.transfer.load(&b.rowStore)
+	t, transferErr := a.transfer.load(&b.layouts)
 	k, blockErr := b.takeBlock(a.id, &a.body, last)
 	if err := cmp.Or(transferErr, blockErr); err != nil {
 		return err
 	}
-	t.stage.id = cmp.Or(t.stage.id, b.now)
 	b.stages.addBlocks(&t.stage, []block{k})
 	b.put(a.transfer.key(&b.rowStore), &t, nil, importLife)
 	return nil
@@ -77,7 +76,7 @@ func importBlockList(b *rows, a *importBlockListArgs) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	t, err := a.transfer.load(&b.rowStore)
+	t, err := a.transfer.load(&b.layouts)
 	if err != nil {
 		return Receipt{}, err
 	}

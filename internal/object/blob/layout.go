@@ -9,17 +9,7 @@ import (
 	"strake/internal/rpc"
 )
 
-const (
-	endless = math.MaxInt64
-
-	// The most pieces in a head and in a segment. They bound what an append or a
-	// page write rewrites, however long the blob is.
-	maxTailPieces    = 64
-	maxSegmentPieces = 256
-
-	// maxPieces bounds what one command gathers.
-	maxPieces = 1 << 18
-)
+const endless = math.MaxInt64
 
 // layout finds a head's pieces. Those from tailFrom on are in the head itself,
 // so most blobs are one row. Segments divide the offsets below it among them:
@@ -42,15 +32,19 @@ const maxLayouts = 2
 type layouts struct {
 	*rowStore
 	made    int             // By this command.
-	dropped map[string]bool // The sharers' rows that this command has deleted, and still sees.
+	dropped map[string]bool // The heads' and sharers' rows that this command has deleted, and still sees.
 }
 
 // newLayout stores pieces, under an ID that follows from the command's time.
 func (b *layouts) newLayout(pieces []Piece, born Ticks) layout {
-	l := layout{id: maxLayouts*b.now + Ticks(b.made), born: born}
-	b.made++
+	l := layout{id: b.newID(), born: born}
 	b.setTail(&l, pieces)
 	return l
+}
+
+func (b *layouts) newID() Ticks {
+	b.made++
+	return maxLayouts*b.now + Ticks(b.made-1)
 }
 
 // retireSegments removes those of a layout whose bounds lie above from.
@@ -65,6 +59,9 @@ func (b *layouts) retireSegments(l *layout, from int64) error {
 func (b *layouts) setTail(l *layout, pieces []Piece) {
 	l.tail = pieces
 	if len(pieces) > maxTailPieces {
+		if l.id == 0 && l.tailFrom == 0 { // See layout_zero.go.
+			l.id = b.newID()
+		}
 		l.tail, l.tailFrom = nil, sizeOf(pieces)
 		b.putSegments(l, pieces, l.tailFrom)
 	}
@@ -95,7 +92,7 @@ func (b *layouts) eachSegment(l *layout, from, to int64, visit func(bound int64,
 				return err
 			}
 			bound = lastNumber(cursor.Key())
-			if !visit(bound, pieces) || bound >= to {
+			if !l.passesOver(bound, pieces) && (!visit(bound, pieces) || bound >= to) {
 				return nil
 			}
 		}
@@ -128,14 +125,15 @@ func (b *layouts) mayStoreGaps() bool { return b.tx.Format().AtLeast(format.V9) 
 
 // storedPieces is somePieces with any gaps left as they are.
 func (b *layouts) storedPieces(h *head, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
-	var noRoom error
+	var stopped error
 	err = b.eachSegment(&h.layout, from, to, func(bound int64, segment []Piece) bool {
 		had := len(pieces)
+		segment, stopped = ownPieces(h, segment)
 		pieces, reached = appendWithin(pieces, segment, from, to), min(bound, to)
-		noRoom = b.reservePieces(len(pieces) - had)
-		return noRoom == nil && len(pieces) <= limit
+		stopped = cmp.Or(stopped, b.reservePieces(len(pieces)-had))
+		return stopped == nil && len(pieces) <= limit
 	})
-	return pieces, reached, cmp.Or(err, noRoom)
+	return pieces, reached, cmp.Or(err, stopped)
 }
 
 func (b *rowStore) reservePieces(n int) error { return b.tx.Reserve(n * gatheredPieceBytes) }

@@ -27,7 +27,7 @@ func (f *fixture) loseSegment(index int) {
 }
 
 func TestAMissingSegmentIsNeverTakenForZeros(t *testing.T) {
-	const pieces = 4 * maxTailPieces
+	pieces := int64(4 * maxTailPieces)
 	for name, tc := range map[string]struct {
 		of   Type
 		lost int
@@ -39,7 +39,7 @@ func TestAMissingSegmentIsNeverTakenForZeros(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.ok(f.put(Creation{Type: tc.of, Size: map[Type]int64{PageBlob: pieces * PageBytes}[tc.of]}))
-		for i := range int64(pieces) {
+		for i := range pieces {
 			if tc.of == PageBlob {
 				f.writePage(i, "x")
 			} else {
@@ -52,7 +52,7 @@ func TestAMissingSegmentIsNeverTakenForZeros(t *testing.T) {
 			taken := must.Get(source.Snapshot(t.Context(), nil, Conditions{}))
 			renamed := Ref{Container: source.Container, Name: "renamed"}
 			f.ok(renamed.Receive(t.Context(), moved, Conditions{}))
-			for at := range int64(pieces) {
+			for at := range pieces {
 				_, want := source.Read(t.Context(), 0, Range{at, at + 1}, Conditions{})
 				_, inSnapshot := source.Read(t.Context(), taken.Snapshot, Range{at, at + 1}, Conditions{})
 				_, inRenamed := renamed.Read(t.Context(), 0, Range{at, at + 1}, Conditions{})

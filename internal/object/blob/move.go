@@ -15,8 +15,7 @@ import (
 
 const (
 	// A part of a blob has at most about maxPartPieces, and fewer if their rows could take more than maxPartBytes.
-	maxPartPieces = 8192
-	maxPartBytes  = partition.MaxWriteBytes / 2
+	maxPartBytes = partition.MaxWriteBytes / 2
 
 	// pieceRowBytes is more than a piece's row takes, besides the blob's name.
 	pieceRowBytes = 512

@@ -254,7 +254,7 @@ func (f *fixture) readEveryHead() {
 		last, err := f.version(e.Version).Read(f.Context(), e.Snapshot, Range{e.Size - 1, e.Size}, Conditions{})
 		if e.Deleted != 0 {
 			f.refused(err, errNotFound)
-		} else if f.ok(last, err); int64(last.Data[0]-'a') != e.Size-maxTailPieces-1 {
+		} else if f.ok(last, err); int64(last.Data[0]-'a') != e.Size-int64(maxTailPieces)-1 {
 			f.Fatalf("%+v ends in %q", e, last.Data)
 		}
 	}

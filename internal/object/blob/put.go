@@ -188,5 +188,5 @@ func (b *rows) deleteUncommitted(a *Deletion) error {
 		return err
 	}
 	_, err = b.stages.dropStage()
-	return err
+	return cmp.Or(err, endAbsence(&b.rowStore))
 }

@@ -65,7 +65,7 @@ type Content struct {
 	Data    []byte
 	Buffer  []byte // All the memory that Data and the rest lie in, for whoever would recycle it.
 
-	// InParts says that it has neither Data nor Pieces. Only Unlocated sets it.
+	// InParts says that it has neither Data nor Pieces. Only ReadAnySize sets it.
 	InParts bool
 }
 

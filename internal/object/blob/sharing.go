@@ -41,6 +41,8 @@ func (b *layouts) dropLayout(h *head) error {
 	l := &h.layout
 	if l.tailFrom == 0 {
 		return nil
+	} else if l.id == 0 {
+		return b.dropLayoutZero(h)
 	}
 	own := b.sharerKey(l, sharerID(h))
 	_, isSharer, err := b.tx.Get(own)
@@ -55,11 +57,15 @@ func (b *layouts) dropLayout(h *head) error {
 		return err
 	}
 	b.delete(own)
+	b.noteDropped(own)
+	return b.retireSegments(l, needed)
+}
+
+func (b *layouts) noteDropped(key []byte) {
 	if b.dropped == nil {
 		b.dropped = map[string]bool{}
 	}
-	b.dropped[string(own)] = true
-	return b.retireSegments(l, needed)
+	b.dropped[string(key)] = true
 }
 
 // neededByOthers returns the offset up to which a layout's segments are used by heads other than the one with that row.

@@ -91,11 +91,11 @@ func TestAnOldVersionKeepsNoneOfTheSegmentsThatCameAfterIt(t *testing.T) {
 }
 
 func TestAPageWriteChangesNoVersion(t *testing.T) {
-	const pages = 2 * maxTailPieces
+	pages := int64(2 * maxTailPieces)
 	f := newFixture(t)
 	f.ref.Container.Protection.Versioning = true
 	version := must.Get(f.put(Creation{Type: PageBlob, Size: pages * PageBytes})).Version
-	for i := range int64(pages) {
+	for i := range pages {
 		f.writePage(i, "a")
 	}
 	f.ok(f.ref.SetMetadata(t.Context(), nil, Conditions{}))

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 
 	"strake/internal/format"
@@ -11,11 +12,7 @@ import (
 // A blob may have far more pieces than one command can read or write. A request that has been refused for that then goes in
 // steps, each of about stepPieces. None changes what can be seen but the last, which checks that the steps all saw the same blob.
 
-const (
-	stepPieces = 1 << 14
-
-	maxStepAttempts = 3
-)
+const maxStepAttempts = 3
 
 // NeedsSteps reports whether a command was refused for its size, and the cluster can do its work in steps.
 func NeedsSteps(r Ref, err error) bool {
@@ -56,6 +53,8 @@ var errOvertaken = refuse(overtaken)
 
 const overtaken = "StepsOvertaken"
 
+var errKeepsChanging = rpc.Errorf(rpc.Unavailable, "the blob keeps changing")
+
 // unlessOvertaken repeats the steps of a request while other writers overtake them, up to a point.
 func unlessOvertaken[T any](steps func() (T, error)) (result T, err error) {
 	for range maxStepAttempts {
@@ -63,11 +62,8 @@ func unlessOvertaken[T any](steps func() (T, error)) (result T, err error) {
 			return result, err
 		}
 	}
-	return result, rpc.Errorf(rpc.Unavailable, "the blob's blocks keep changing")
+	return result, errKeepsChanging
 }
-
-// A range that is read in parts begins with firstPartBytes, which have about 4,000 pieces if those are full. The shortest part has at least two.
-const firstPartBytes, leastPartBytes = 16 << 30, 4 * ChunkBytes
 
 // Parts finds a range of a blob, one part after another.
 type Parts struct {
@@ -77,40 +73,58 @@ type Parts struct {
 
 // Next calls read for the start of what is left, and again for less if that has too many pieces.
 func (p *Parts) Next(read func(Range) (*Content, error)) (*Content, error) {
-	if p.partBytes == 0 {
-		p.partBytes = firstPartBytes
-	}
-	for {
-		part, err := read(Range{p.Left.From, p.Left.From + min(p.partBytes, p.Left.Len())})
-		if refusalCode(err) == tooFragmented && p.partBytes > leastPartBytes {
-			p.partBytes = max(p.partBytes/8, leastPartBytes)
-			continue
-		} else if err == nil {
-			p.Left.From = part.Range.To
-		}
-		return part, err
-	}
+	return p.next(read, func(*Content) {})
 }
 
 // NextWhole is Next, but leaves to the following part a piece that this one may have cut. So a block's ID stays with its first byte.
 func (p *Parts) NextWhole(read func(Range) (*Content, error)) (*Content, error) {
-	part, err := p.Next(read)
-	if err == nil && p.Left.Len() > 0 && sizeOf(part.Pieces) == part.Range.To {
-		last := len(part.Pieces) - 1
-		p.Left.From, part.Range.To, part.Pieces = part.Pieces[last].Offset, part.Pieces[last].Offset, part.Pieces[:last]
-	}
-	return part, err
+	return p.next(read, func(part *Content) {
+		if part.Range.To < p.Left.To && sizeOf(part.Pieces) == part.Range.To {
+			last := len(part.Pieces) - 1
+			part.Range.To, part.Pieces = part.Pieces[last].Offset, part.Pieces[:last]
+		}
+	})
 }
 
-// Unlocated follows a read that was refused for having too many pieces. It returns the content without them, to be found by Parts.
-func Unlocated(within Range, read func(Range) (*Content, error)) (*Content, error) {
-	first, err := read(Range{within.From, within.From + 1})
-	if err != nil {
-		return nil, err
+// next searches for a length that has few enough pieces, and of which trim leaves something.
+func (p *Parts) next(read func(Range) (*Content, error), trim func(*Content)) (*Content, error) {
+	length := min(cmp.Or(p.partBytes, firstPartBytes), p.Left.Len())
+	for tooShort, tooLong := int64(0), p.Left.Len()+1; tooShort < length && length < tooLong; {
+		part, err := read(Range{p.Left.From, p.Left.From + length})
+		if refusalCode(err) == tooFragmented {
+			tooLong, length = length, tooShort+max(1, (length-tooShort)/8)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		trim(part)
+		if part.Range.Len() == 0 {
+			tooShort, length = length, min(2*length, (length+tooLong)/2)
+			continue
+		}
+		p.Left.From, p.partBytes = part.Range.To, length
+		if len(part.Pieces) < stepPieces { // One crowded stretch must not shorten all the parts after it.
+			p.partBytes = min(2*length, firstPartBytes)
+		}
+		return part, nil
 	}
-	within, _ = within.clip(first.Size)
-	return &Content{Status: first.Status, Range: within, InParts: true}, nil
+	return nil, errKeepsChanging
 }
 
-// IsTooFragmented reports whether a read was refused for having too many pieces.
-func IsTooFragmented(err error) bool { return refusalCode(err) == tooFragmented }
+// ReadAnySize calls read for a range. If that has too many pieces for one command, it returns the content without them, to be found by Parts.
+func ReadAnySize(within Range, read func(Range) (*Content, error)) (*Content, error) {
+	return unlessOvertaken(func() (*Content, error) {
+		content, err := read(within)
+		if err == nil || refusalCode(err) != tooFragmented {
+			return content, err
+		}
+		first, err := read(Range{within.From, within.From + 1})
+		if within == (Range{}) && refusalCode(err) == InvalidRange { // The blob has become empty, and the caller has named no range.
+			return nil, errOvertaken
+		} else if err != nil {
+			return nil, err
+		}
+		left, _ := within.clip(first.Size)
+		return &Content{Status: first.Status, Range: left, InParts: true}, nil
+	})
+}

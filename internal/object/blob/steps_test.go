@@ -161,3 +161,30 @@ func TestPartsKeepEveryPieceWhole(t *testing.T) {
 		t.Errorf("%d pieces became %d", len(all), len(got))
 	}
 }
+
+func TestPartsSuitPiecesOfAnyLength(t *testing.T) {
+	const mostPieces, size = 50, 1 << 40
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var all, got []Piece
+		for range 8 {
+			length := int64(1) << random.IntN(23)
+			for range random.IntN(3 * mostPieces) {
+				all = append(all, Piece{Offset: sizeOf(all), Length: length, Span: stream.Span{Extent: 1, Length: length}})
+			}
+		}
+		reads := 0
+		for parts := (Parts{Left: Range{0, size}}); parts.Left.Len() > 0; {
+			got = append(got, must.Get(parts.NextWhole(func(within Range) (*Content, error) {
+				pieces := appendWithin(nil, all, within.From, within.To)
+				if reads++; len(pieces) > mostPieces {
+					return nil, errTooFragmented
+				}
+				return &Content{Range: within, Pieces: pieces}, nil
+			})).Pieces...)
+		}
+		if !slices.EqualFunc(all, got, sameBytes) || reads > 400 {
+			t.Errorf("seed %d: %d pieces became %d, in %d reads", seed, len(all), len(got), reads)
+		}
+	}
+}

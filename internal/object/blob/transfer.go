@@ -41,11 +41,23 @@ func (t *transferred) code(c *codec) {
 func (t *Transfer) key(b *rowStore) []byte { return wire.AppendBytes(b.key(transferRow), t.id) }
 
 // load refuses a transfer whose earlier parts are not all there, as when they have expired.
-func (t *Transfer) load(b *rowStore) (stored transferred, err error) {
-	_, _, err = b.get(t.key(b), &stored)
+// One that has stored nothing begins here, so that none can lack the IDs that its rows are kept under.
+func (t *Transfer) load(b *layouts) (stored transferred, err error) {
+	_, found, err := b.get(t.key(b.rowStore), &stored)
 	if err == nil && stored.parts != t.parts {
 		err = errUploadLost
 	}
+	if !found {
+		stored.layout, stored.stage = b.newLayout(nil, 0), stage{id: b.now}
+	}
+	return stored, err
+}
+
+// take ends a transfer, and returns what it has brought, for the blob that this command makes.
+func (t *Transfer) take(b *layouts) (transferred, error) {
+	stored, err := t.load(b)
+	b.delete(t.key(b.rowStore))
+	stored.layout.born = b.now
 	return stored, err
 }
 
@@ -76,7 +88,7 @@ func (t *Transfer) Copy(ctx context.Context, to Ref, of Type, pieces []Piece) er
 }
 
 // MaxCopiedPieces bounds a Transfer.Copy.
-const MaxCopiedPieces = maxPartPieces
+func MaxCopiedPieces() int { return maxPartPieces }
 
 var receivePartCommand = define(partition.Command{Op: 0x74, Name: "blob.receive-part", Effect: partition.Writes, Bulk: true},
 	func(b *rows, a *partArgs) (none, error) { return none{}, b.receivePart(a) })
@@ -86,15 +98,12 @@ func (b *rows) receivePart(a *partArgs) error {
 		return err
 	}
 	b.lock()
-	t, err := a.transfer.load(&b.rowStore)
+	t, err := a.transfer.load(&b.layouts)
 	if err != nil {
 		return err
 	}
 	if err := b.settle(&a.copied, a.of); err != nil {
 		return err
-	}
-	if t.parts == 0 {
-		t.layout, t.stage = b.layouts.newLayout(nil, 0), stage{id: b.now}
 	}
 	if len(a.pieces) > 0 {
 		t.layout.tailFrom = sizeOf(a.pieces)
@@ -130,16 +139,11 @@ func commitTransfer(b *rows, a *commitTransferArgs) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	t, err := a.transfer.load(&b.rowStore)
+	t, err := a.transfer.take(&b.layouts)
 	if err != nil {
 		return Receipt{}, err
 	}
-	b.delete(a.transfer.key(&b.rowStore))
-	t.layout.born = b.now
-	a.properties.Origin.Completed, a.properties.Origin.Size = b.now, a.properties.Size
-	receipt, err := b.replaceWith(old, a.properties, t.layout)
-	b.stages.saveStage(t.stage)
-	return receipt, err
+	return completeCopy(b, old, a.properties, t.layout, t.stage)
 }
 
 // Abort frees the parts without waiting for them to expire. It leaves a transfer that has been committed alone.
