@@ -365,7 +365,10 @@ func (a accountPlan) listedSubscriptions() (listed []account.Subscription) {
 	var seen []string
 	for i, d := range a.wanted.Subscriptions {
 		at := a.at.at("subscriptions", i)
-		s := account.Subscription{Name: d.Name, Queue: d.Queue, Webhook: at.at("webhook").fetch(d.Webhook), Batch: given(d.Batch, account.DefaultBatch)}
+		s := account.Subscription{Name: d.Name, Queue: d.Queue, Webhook: string(d.Webhook), Batch: given(d.Batch, account.DefaultBatch)}
+		if !isWebURL(s.Webhook) {
+			s.Webhook = at.at("webhook").fetch(d.Webhook)
+		}
 		s.Container, s.Prefix, _ = strings.Cut(d.From, "/")
 		at.need((d.Queue == "") != (d.Webhook == "") && (d.Queue == "" || d.Batch == nil), "a subscription has a queue, or else a webhook and perhaps a batch")
 		at.check(checkSubscription(s, ""))

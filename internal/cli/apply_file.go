@@ -1,19 +1,12 @@
 package cli
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-	"github.com/pelletier/go-toml/v2/unstable"
-
-	"strake/internal/disk"
-	"strake/internal/node"
 	"strake/internal/secret"
+	"strake/internal/tomlfile"
 )
 
 // declaration is the file of strake apply. A nil or empty setting is one that it does not mention.
@@ -93,66 +86,21 @@ type spot struct {
 	key  string
 }
 
-// declaredFile knows on which line each setting is, and keeps the first mistake that is found at any.
+// declaredFile keeps the first mistake that is found at any of its settings.
 type declaredFile struct {
-	path    string
-	lines   map[string]int
+	tomlfile.File
 	mistake error
 }
 
 func readDeclaration(path string) (d declaration, top spot, err error) {
-	text, err := disk.ReadText(path)
+	file, err := tomlfile.Read(path, &d)
 	if err != nil {
 		return d, top, err
-	}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&d); err != nil {
-		return d, top, node.ExplainTOML(path, err)
 	}
 	if len(d.Issuers)+len(d.Accounts) == 0 { // As a template that has failed leaves it.
 		return d, top, fmt.Errorf("%s declares no account and no issuer", path)
 	}
-	return d, spot{file: &declaredFile{path: path, lines: findLines(text)}}, nil
-}
-
-// findLines takes text that has been decoded.
-func findLines(text []byte) map[string]int {
-	var parser unstable.Parser
-	lines, counts := map[string]int{}, map[string]int{}
-	var note func(key string, value *unstable.Node)
-	follow := func(key string, n *unstable.Node) string {
-		for parts := n.Key(); parts.Next(); {
-			key += "." + strings.ToLower(string(parts.Node().Data))
-			if n.Kind == unstable.ArrayTable && parts.IsLast() {
-				counts[key]++
-			}
-			if counts[key] > 0 {
-				key += fmt.Sprint(".", counts[key]-1)
-			}
-			lines[key] = cmp.Or(lines[key], parser.Shape(parts.Node().Raw).Start.Line)
-		}
-		return key
-	}
-	note = func(key string, value *unstable.Node) {
-		if value.Kind == unstable.String || value.Kind == unstable.InlineTable {
-			lines[key] = parser.Shape(value.Raw).Start.Line
-		}
-		for i, children := 0, value.Children(); children.Next(); i++ {
-			if child := children.Node(); child.Kind == unstable.KeyValue {
-				note(follow(key, child), child.Value())
-			} else {
-				note(fmt.Sprint(key, ".", i), child)
-			}
-		}
-	}
-	var table string
-	for parser.Reset(text); parser.NextExpression(); {
-		if n := parser.Expression(); n.Kind == unstable.KeyValue {
-			note(follow(table, n), n.Value())
-		} else {
-			table = follow("", n)
-		}
-	}
-	return lines
+	return d, spot{file: &declaredFile{File: file}}, nil
 }
 
 func (p spot) at(steps ...any) spot {
@@ -163,12 +111,7 @@ func (p spot) at(steps ...any) spot {
 }
 
 // String gives the file, and the line of the setting or else of the table that lacks it.
-func (p spot) String() string {
-	for p.key != "" && p.file.lines[p.key] == 0 {
-		p.key = p.key[:strings.LastIndexByte(p.key, '.')]
-	}
-	return fmt.Sprintf("%s:%d", p.file.path, max(1, p.file.lines[p.key]))
-}
+func (p spot) String() string { return p.file.Where(p.key) }
 
 // check reports whether err is nil.
 func (p spot) check(err error) bool {
@@ -196,7 +139,7 @@ func (p spot) period(text *string, present period) period {
 	return present
 }
 
-func (p spot) folder() string { return filepath.Dir(p.file.path) }
+func (p spot) folder() string { return filepath.Dir(p.file.Path) }
 
 func (p spot) fetch(source secret.Source) string {
 	text, err := source.Fetch(p.folder())

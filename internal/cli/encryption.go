@@ -17,13 +17,17 @@ import (
 	"strake/internal/stream"
 )
 
+const keyIsNewFlag = "key-is-new"
+
 func encryptionCommand() *cobra.Command {
 	on := &cobra.Command{Use: "on", Short: "Encrypt a cluster that is not, and all that it holds, while it serves", Args: cobra.NoArgs}
 	rotate := &cobra.Command{Use: "rotate", Short: "Replace the master key, and give new extents a new data key", Args: cobra.NoArgs}
 	rotate.Long = rotate.Short + `.
 
 If the coordinators have been given a key that is newer than the one in use, it takes that. Otherwise it adds
-one to DIR/` + node.MasterKeyFile + `. If the coordinators run elsewhere, copy that file to them, and run it again.`
+one to DIR/` + node.MasterKeyFile + `. If the coordinators run elsewhere, copy that file to them, and run it again.
+A key that has been replaced is refused.`
+	rotate.Flags().Bool(keyIsNewFlag, false, "the cluster has never had the coordinators' first key; needed only if they lack the one in use, and 0.9.0 has made a rotation")
 	rewrite := &cobra.Command{Use: "rewrite", Short: "Write all data again that lacks the newest data key", Args: cobra.NoArgs}
 	status := &cobra.Command{Use: "status", Short: "Show the master key's ID, and how much data each key has", Args: cobra.NoArgs}
 	return group("encryption", "Encrypt what the cluster stores, and replace its keys",
@@ -65,7 +69,8 @@ func describeEncryption(ctx context.Context, client *admin.Client) (stream.Encry
 }
 
 func useNewMasterKey(cmd *cobra.Command, client *admin.Client) error {
-	inDirectory, err := local.UseNewMasterKey(cmd.Context(), client)
+	saidToBeNew, _ := cmd.Flags().GetBool(keyIsNewFlag) // Only a rotation has it.
+	inDirectory, err := local.UseNewMasterKey(cmd.Context(), client, saidToBeNew)
 	if inDirectory && err == nil {
 		tellToKeepMasterKey(cmd.ErrOrStderr(), client.Cluster.Dir)
 	}

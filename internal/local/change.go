@@ -160,6 +160,9 @@ func replaceCoordinator(cluster *admin.Cluster, id string, site Site, running []
 	}
 	old, _ := cluster.Node(id)
 	config.ID, config.Roles, config.Accounts, config.BlobHosts, config.Memory = id, []admin.Role{admin.Coordinator}, nil, nil, 0
+	if earlier, err := node.ReadConfig(filepath.Join(cluster.Dir, id, ConfigFile)); err == nil { // The operator may have moved its key.
+		config.MasterKey = cmp.Or(config.MasterKey, earlier.MasterKey)
+	}
 	site.Rack = cmp.Or(site.Rack, old.Rack)
 	if err := checkCoordinatorMayMove(cluster, running, membership.Members[member], site.Rack); err != nil {
 		return admin.Node{}, err

@@ -2,11 +2,11 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,15 +39,21 @@ func readMasterKeys(path string) (text []byte, masters []keyring.Master, err err
 	return text, masters, nil
 }
 
-// handOutMasterKey copies the directory's master keys into a coordinator's folder, if both are here. It drops no key that only the folder has.
+// handOutMasterKey copies the directory's master keys into a coordinator's folder, if both are here, and if the coordinator
+// takes its keys from there. It drops no key that only the folder has.
 func handOutMasterKey(dir, id string) error {
+	folder := filepath.Join(dir, id)
+	config, configErr := node.ReadConfig(filepath.Join(folder, ConfigFile))
 	text, masters, err := readMasterKeys(filepath.Join(dir, node.MasterKeyFile))
-	if _, noFolder := os.Stat(filepath.Join(dir, id)); errors.Is(err, fs.ErrNotExist) || noFolder != nil {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(configErr, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	} else if err := cmp.Or(err, configErr); err != nil {
 		return err
 	}
-	path := filepath.Join(dir, id, node.MasterKeyFile)
+	path := filepath.Join(folder, node.MasterKeyFile)
+	if named, _ := config.MasterKey.Path(folder); config.MasterKey != "" && named != path {
+		return nil
+	}
 	own, _ := disk.ReadText(path) // What cannot be read holds no key.
 	for line := range strings.Lines(string(own)) {
 		if found, err := keyring.ParseMasters(line); err == nil && !slices.Contains(keyring.IDs(masters), found[0].ID) {
@@ -65,7 +71,9 @@ const masterKeyTimeout = 40 * time.Second
 
 // UseNewMasterKey takes the leader's newest key if that is not in use, and otherwise adds one. It changes nothing
 // in the cluster until every coordinator has shown that it has the key. It reports whether the cluster's directory has it too.
-func UseNewMasterKey(ctx context.Context, client *admin.Client) (inDirectory bool, err error) {
+//
+// A cluster that does not know all its former keys takes a key for new only if that is listed before the one in use, or if the operator says that it is.
+func UseNewMasterKey(ctx context.Context, client *admin.Client, saidToBeNew bool) (inDirectory bool, err error) {
 	state, err := stream.DescribeEncryption.Call(ctx, client.Leader, rpc.None{})
 	if err != nil {
 		return false, err
@@ -76,7 +84,7 @@ func UseNewMasterKey(ctx context.Context, client *admin.Client) (inDirectory boo
 	} else if id, err = addMasterKey(*client.Cluster, state.MasterKey); err != nil {
 		return false, fmt.Errorf("the coordinators have no newer master key, and none can be made for them: %w", err)
 	}
-	var lacking []string
+	var lacking, withoutPresent []string
 	client.Coordinators(ctx) // For their memberships.
 	for _, member := range client.Membership.Current().Members {
 		held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, member.Peer(client.Endpoint), rpc.None{})
@@ -85,14 +93,24 @@ func UseNewMasterKey(ctx context.Context, client *admin.Client) (inDirectory boo
 		} else if held[0] != id { // One that has it further down may take it for a former key.
 			lacking = append(lacking, member.ID)
 		}
+		if err == nil && state.MasterKey != "" && !slices.Contains(held, state.MasterKey) {
+			withoutPresent = append(withoutPresent, member.ID)
+		}
 	}
-	if len(lacking) > 0 {
-		return false, fmt.Errorf("nothing has changed yet, since the master key %s is not the first on %s; copy %s to where each gets its key from, and run this again",
+	switch {
+	case len(lacking) > 0:
+		err = fmt.Errorf("nothing has changed yet, since the master key %s is not the first on %s; copy %s to where each gets its key from, and run this again",
 			id, strings.Join(lacking, ", "), node.MasterKeyFile)
+	case len(withoutPresent) > 0 && !state.KnowsFormerKeys && !saidToBeNew:
+		err = fmt.Errorf("nothing has changed, since the master key %s may be one that release 0.9.0 has replaced; list it before the one in use, or add --key-is-new if you are sure", id)
+	default:
+		_, err = stream.UseMasterKey.Call(ctx, client.Leader, id)
+		if rpc.CodeOf(err) == rpc.Unknown {
+			err = fmt.Errorf("%w; strake encryption status shows whether the master key is now %s", err, id)
+		}
 	}
-	_, err = stream.UseMasterKey.Call(ctx, client.Leader, id)
-	if rpc.CodeOf(err) == rpc.Unknown {
-		err = fmt.Errorf("%w; strake encryption status shows whether the master key is now %s", err, id)
+	if err != nil && len(withoutPresent) > 0 {
+		return false, fmt.Errorf("%w. Do not restart %s meanwhile: the master key in use, %s, is no longer in the source, and only in memory", err, strings.Join(withoutPresent, ", "), state.MasterKey)
 	}
 	_, masters, _ := readMasterKeys(filepath.Join(client.Cluster.Dir, node.MasterKeyFile)) // It need not exist.
 	return slices.Contains(keyring.IDs(masters), id), err

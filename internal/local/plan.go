@@ -150,15 +150,13 @@ func writeConfig(cluster *admin.Cluster, config *node.Config) error {
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return err
 	}
-	if config.Has(admin.Coordinator) {
-		if cluster.Encrypted {
-			config.MasterKey = cmp.Or(config.MasterKey, secret.File(node.MasterKeyFile))
-		}
-		if err := handOutMasterKey(cluster.Dir, config.ID); err != nil {
-			return err
-		}
+	if config.Has(admin.Coordinator) && cluster.Encrypted {
+		config.MasterKey = cmp.Or(config.MasterKey, secret.File(node.MasterKeyFile))
 	}
-	return node.WriteFile(filepath.Join(folder, ConfigFile), config.Encode())
+	if err := node.WriteFile(filepath.Join(folder, ConfigFile), config.Encode()); err != nil || !config.Has(admin.Coordinator) {
+		return err
+	}
+	return handOutMasterKey(cluster.Dir, config.ID)
 }
 
 func describe(dir, binary string, config *node.Config) admin.Node {

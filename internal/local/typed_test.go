@@ -1,6 +1,8 @@
 package local
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,6 +60,46 @@ func TestEveryStorageNodeIsGivenTheBudget(t *testing.T) {
 	for _, n := range must.Get(Init(InitOptions{Dir: dir, HostsFile: filepath.Join(dir, "hosts"), Account: "first", Port: DefaultPort, Memory: 256 << 20, NoTLS: true})).Nodes {
 		if budget := must.Get(node.ReadConfig(filepath.Join(dir, n.ID, ConfigFile))).Memory; (budget == 0) != n.Has(admin.Coordinator) {
 			t.Errorf("%s, with the roles %v, has the budget %v", n.ID, n.Roles, budget)
+		}
+	}
+}
+
+func TestASlipInANodesFileIsRefusedWithItsLine(t *testing.T) {
+	dir := t.TempDir()
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, "hosts"), []byte("h1 a\nh2 b\nh3 c\n"), 0o600))
+	cluster := must.Get(Init(InitOptions{Dir: dir, HostsFile: filepath.Join(dir, "hosts"), Account: "first", Port: DefaultPort, NoTLS: true}))
+	path := filepath.Join(dir, "an1", ConfigFile)
+	text := string(must.Get(os.ReadFile(path)))
+	for right, slip := range map[string]string{cluster.AdminToken: "File:admin-token", cluster.SecondKey: "/etc/strake/key2", "[[accounts]]": "[[Accounts]]"} {
+		must.Succeed(t, os.WriteFile(path, []byte(strings.Replace(text, right, slip, 1)), 0o600))
+		want := fmt.Sprintf("%s:%d: ", path, 1+strings.Count(text[:strings.Index(text, right)], "\n"))
+		if _, err := node.LoadConfig(path); !strings.HasPrefix(fmt.Sprint(err), want) {
+			t.Errorf("%s gives %v, and not %s", slip, err, want)
+		}
+	}
+}
+
+func TestAReplacementGetsNoMasterKeyThatItWouldNotRead(t *testing.T) {
+	const elsewhere = "file:/run/credentials/master.key"
+	for _, namedAtInit := range []bool{true, false} {
+		dir := t.TempDir()
+		options := InitOptions{Dir: dir, HostsFile: filepath.Join(dir, "hosts"), Account: "first", Port: DefaultPort, NoTLS: true}
+		if namedAtInit {
+			options.MasterKey = elsewhere
+		}
+		must.Succeed(t, os.WriteFile(options.HostsFile, []byte("h1 a\nh2 b\nh3 c\n"), 0o600))
+		must.Succeed(t, makeMasterKey(dir))
+		cluster, folder := must.Get(Init(options)), filepath.Join(dir, "c1")
+		edited := must.Get(node.ReadConfig(filepath.Join(folder, ConfigFile)))
+		edited.MasterKey = elsewhere
+		must.Succeed(t, os.RemoveAll(folder))
+		if !namedAtInit {
+			must.Succeed(t, errors.Join(os.Mkdir(folder, 0o700), os.WriteFile(filepath.Join(folder, ConfigFile), edited.Encode(), 0o600)))
+		}
+		must.Get(ReplaceCoordinator(cluster, cluster.Coordinators, "c1", Site{Host: "h4", Rack: "d"}))
+		must.Get(addMasterKey(*cluster, ""))
+		if files := must.Get(os.ReadDir(folder)); len(files) != 1 || must.Get(node.ReadConfig(filepath.Join(folder, ConfigFile))).MasterKey != elsewhere {
+			t.Errorf("with the source named at init (%t), the folder has %v, or names another source", namedAtInit, files)
 		}
 	}
 }

@@ -111,7 +111,7 @@ func modifiedAt(path string) time.Time {
 func (k *diskKeeper) readList() (*Config, error) {
 	k.reading.Lock()
 	defer k.reading.Unlock()
-	config, err := k.config.overrides.read(k.config.path)
+	config, _, err := k.config.overrides.read(k.config.path)
 	if applied := k.applied.Load(); err == nil && applied != nil && !config.hasDisksOf(applied) {
 		k.applied.Store(nil)
 	}

@@ -1,19 +1,14 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"path/filepath"
-	"regexp"
-	"strings"
 
-	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sys/unix"
 
-	"strake/internal/disk"
 	"strake/internal/secret"
+	"strake/internal/tomlfile"
 )
 
 // fallbackStateDir is in the data directory.
@@ -26,11 +21,14 @@ type Overrides struct{ ID, Rack, Host, DataDir, StateDir string }
 func LoadConfig(path string) (*Config, error) { return Overrides{}.Load(path) }
 
 // ReadConfig reads and checks a node.toml, and leaves its paths and its secrets as they are written.
-func ReadConfig(path string) (*Config, error) { return Overrides{}.read(path) }
+func ReadConfig(path string) (*Config, error) {
+	c, _, err := Overrides{}.read(path)
+	return c, err
+}
 
 // Load is LoadConfig.
 func (o Overrides) Load(path string) (*Config, error) {
-	c, err := o.read(path)
+	c, file, err := o.read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +48,10 @@ func (o Overrides) Load(path string) (*Config, error) {
 	if c.AccessLog != nil {
 		resolve(c.StateDir, &c.AccessLog.File)
 	}
-	if err := c.fetchSecrets(); err != nil {
+	if err := c.fetchSecrets(file); err != nil {
+		return nil, err
+	}
+	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
@@ -78,58 +79,37 @@ func (c *Config) defaultStateDir() string {
 	return c.folder()
 }
 
-func (c *Config) fetchSecrets() error {
-	secrets := map[*string]string{&c.Cluster: "cluster", &c.AdminToken: "admin_token"}
-	for _, a := range c.Accounts {
-		for i := range a.Keys {
-			secrets[&a.Keys[i]] = "a key of the account " + a.Name
-		}
-	}
-	for value, what := range secrets {
+func (c *Config) fetchSecrets(file tomlfile.File) error {
+	fetch := func(value *string, key, what string) error {
 		fetched, err := secret.Source(*value).Fetch(c.folder())
 		if err != nil {
-			return fmt.Errorf("cannot get %s: %w", what, err)
+			return fmt.Errorf("%s: cannot get %s: %w", file.Where(key), what, err)
 		}
 		if !secret.Source(fetched).IsInline() {
-			return fmt.Errorf("%s names another file or command", what)
+			return fmt.Errorf("%s: %s names another file or command", file.Where(key), what)
 		}
 		*value = fetched
+		return nil
 	}
-	return c.check()
+	err := cmp.Or(fetch(&c.Cluster, ".cluster", "cluster"), fetch(&c.AdminToken, ".admin_token", "admin_token"))
+	for i, a := range c.Accounts {
+		for slot := 0; slot < len(a.Keys) && err == nil; slot++ {
+			err = fetch(&a.Keys[slot], fmt.Sprintf(".accounts.%d.keys.%d", i, slot), "a key of the account "+a.Name)
+		}
+	}
+	return err
 }
 
-func (o Overrides) read(path string) (*Config, error) {
-	text, err := disk.ReadText(path)
-	if err != nil {
-		return nil, err
-	}
+func (o Overrides) read(path string) (*Config, tomlfile.File, error) {
 	c := new(Config)
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c)
+	file, err := tomlfile.Read(path, c)
 	// A later format may well have unknown settings. It is the format that check then refuses.
 	if err != nil && c.Format <= ConfigFormat {
-		return nil, ExplainTOML(path, err)
+		return nil, file, err
 	}
 	c.ID, c.Rack, c.Network.Host = cmp.Or(o.ID, c.ID), cmp.Or(o.Rack, c.Rack), cmp.Or(o.Host, c.Network.Host)
 	if err := c.check(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, file, fmt.Errorf("%s: %w", path, err)
 	}
-	return c, nil
-}
-
-// wrongType matches the decoder's words for a value of the wrong type, which name Go's.
-var wrongType = regexp.MustCompile(`^cannot decode TOML (.+?) into .*`)
-
-// ExplainTOML puts a decoder's error in one line, which says where to look.
-func ExplainTOML(path string, err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := unknown.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(first.Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		reason := strings.TrimPrefix(malformed.Error(), "toml: ")
-		return fmt.Errorf("%s:%d: %s", path, line, wrongType.ReplaceAllString(reason, "this setting takes no $1"))
-	}
-	return fmt.Errorf("%s: %w", path, err)
+	return c, file, nil
 }

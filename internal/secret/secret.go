@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -35,7 +37,9 @@ func (s Source) IsInline() bool {
 // Fetch returns the secret, without the spaces around it. Relative paths start from dir, in which a command also runs.
 // No error holds any part of the secret.
 func (s Source) Fetch(dir string) (string, error) {
-	if s.IsInline() {
+	if s.IsInline() && s.isMistyped(dir) {
+		return "", errMistyped
+	} else if s.IsInline() {
 		return string(s), nil
 	}
 	text, err := s.read(dir)
@@ -47,6 +51,23 @@ func (s Source) Fetch(dir string) (string, error) {
 		return "", fmt.Errorf("%s is empty", s)
 	}
 	return string(text), nil
+}
+
+var errMistyped = errors.New(`it looks like the place of a secret, but starts with neither "file:" nor "command:"; if it is the secret itself, put it in a file`)
+
+// placeOfSecret matches what is meant to say where a secret is. Random text in Base64 may start with a slash, but then has capitals.
+var placeOfSecret = regexp.MustCompile(`^(` +
+	`\W*[A-Za-z]+\s*[:：]` + // Another prefix, or one of ours misspelled.
+	`|\W*(?i:file|command)\s*[=;/\s]` +
+	`|\s*(\.{1,2}/|~/|/[^A-Z]*$)` + // A path.
+	`|\s*(\$[{(]|\$[A-Z_]+$|\{\{)` + // A variable that nothing has filled in.
+	`)`)
+
+// isMistyped reports whether an inline source would make a secret of text that anybody could guess.
+func (s Source) isMistyped(dir string) bool {
+	path, _ := File(strings.TrimSpace(string(s))).Path(dir)
+	file, err := os.Stat(path)
+	return err == nil && file.Mode().IsRegular() || placeOfSecret.MatchString(string(s))
 }
 
 // Path returns the file that the source names, if it names one. A relative path starts from dir.
@@ -83,6 +104,9 @@ func run(dir string, words []string) ([]byte, error) {
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		complaint, _, _ := bytes.Cut(bytes.TrimSpace(exit.Stderr), []byte("\n"))
 		return nil, fmt.Errorf("%s failed with %w: %.200s", words[0], err, complaint)
+	}
+	if errors.Is(err, exec.ErrWaitDelay) { // It has succeeded, and left an agent that still has its output open.
+		return output, nil
 	}
 	return output, err
 }

@@ -11,6 +11,7 @@ var (
 	ListMasterKeys = rpc.Procedure[rpc.None, []string]{ID: 0x0370, Name: "streams.master-keys"}
 
 	// UseMasterKey wraps the data keys with the master key of that ID, and adds one for new extents. It does nothing if that key is in use.
+	// It refuses one that has been replaced, or that is not the leader's newest.
 	UseMasterKey = rpc.Procedure[string, rpc.None]{ID: 0x0371, Name: "streams.use-master-key"}
 
 	// DescribeEncryption goes through all extents.
@@ -30,4 +31,6 @@ type Encryption struct {
 	PlainExtents    int64   `cbor:"PlainExtents" json:"plain_extents"`
 	OutdatedExtents int64   `cbor:"OutdatedExtents" json:"outdated_extents"` // All that lack the DataKey, even if they are open, or only wait to be deleted.
 	OutdatedSets    []SetID `cbor:"OutdatedSets" json:"-"`                   // Those that list one.
+
+	KnowsFormerKeys bool `cbor:"KnowsFormerKeys,omitempty" json:"-"` // UseMasterKey refuses every master key that the cluster has had.
 }

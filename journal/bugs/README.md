@@ -324,6 +324,11 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [key-beside-data](key-beside-data.md) | The package kept the master key among the data, and a key inside a data directory was accepted. | fixed; one disk is a limit |
 | [slow-apply-revives-key](slow-apply-revives-key.md) | A slow `strake apply` brought back a key that had been replaced meanwhile. | fixed |
 | [chart-secret-shadows-key](chart-secret-shadows-key.md) | In the chart, a Secret with a file called `key1` gave the first account another account's key. | fixed |
+| [rotation-revives-old-key](rotation-revives-old-key.md) | A rotation took a replaced master key for a new one. | fixed |
+| [refused-rotation-drops-key](refused-rotation-drops-key.md) | A refused rotation dropped the master key in use, and later nobody could lead. | fixed |
+| [replacement-gets-master-key](replacement-gets-master-key.md) | `coordinator replace` copied the master key beside the data, though it was kept elsewhere. | fixed |
+| [mistyped-secret-is-token](mistyped-secret-is-token.md) | `File:admin-token` became the admin token. | fixed |
+| [apply-drops-other-case](apply-drops-other-case.md) | `[[Accounts]]` in a declared file dropped the accounts above it. | fixed |
 
 ## Import, and copies from outside
 

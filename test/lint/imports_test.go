@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/stream"},
 	{"internal/health"},
 	{"internal/coordinator", "internal/membership"},
-	{"internal/rpc", "internal/disk", "internal/wire", "internal/compress", "internal/certs", "internal/secret", "internal/oidc"},
+	{"internal/rpc", "internal/disk", "internal/wire", "internal/compress", "internal/certs", "internal/secret", "internal/tomlfile", "internal/oidc"},
 	{"internal/socket", "internal/buffer"},
 	{"internal/admission"},
 	{"internal/accesslog", "internal/traffic", "internal/loop", "internal/host"},

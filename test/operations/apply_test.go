@@ -144,9 +144,12 @@ func TestApplyNamesTheLineOfAMistakeAndChangesNothing(t *testing.T) {
 	const sound, depots = "[[accounts]]\nname = 'sound'\n\n", "[[accounts]]\nname = 'depots'\n"
 	before := d.version()
 	for text, want := range map[string]string{
-		"[[accounts]]\nname = 'No' #":                                                   "lower-case",
-		"[[accounts]] #\nquota = '1TiB'":                                                "lower-case",
-		"[[accounts]]\nname = 'sound' #":                                                "declared already",
+		"[[accounts]]\nname = 'No' #":    "lower-case",
+		"[[accounts]] #\nquota = '1TiB'": "lower-case",
+		"[[accounts]]\nname = 'sound' #": "declared already",
+		"[[Accounts]] #\nname = 'other'": "unknown setting",
+		depots + "Name = 'other' #":      "unknown setting",
+		depots + "[[accounts.subscriptions]]\nname='abc'\nfrom='scans'\nwebhook='File:hook.url' #": "place of a secret",
 		depots + "colour = 'red' #":                                                     "unknown setting",
 		depots + "quota = 'a #":                                                         "literal string",
 		depots + "quota = 5 #":                                                          "integer",

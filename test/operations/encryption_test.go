@@ -164,6 +164,10 @@ func TestTheMasterKeyIsReplacedUnderLoad(t *testing.T) {
 	c.StartNodes(c.IDs("")...)
 	awaitHealthy(c)
 	markers.ExpectHidden(c)
+
+	writeMasterKey(t, c, keys[1], "c1", "c2")
+	must.Succeed(t, os.WriteFile(elsewhere, []byte(keys[1]), 0o600))
+	wantRefusal(t, c, "must not come back", "encryption", "rotate")
 }
 
 func TestAClusterIsEncryptedWhileItServes(t *testing.T) {

@@ -5,6 +5,7 @@
 //  1. No key is stored in the clear, and only coordinators ever have a master key or a data key.
 //  2. A wrong master key gives an error, and never a wrong data key.
 //  3. No data key is ever dropped, and none changes its number.
+//  4. A master key that the ring knows to have been replaced never wraps it again.
 package keyring
 
 import (
@@ -13,6 +14,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"strake/internal/invariant"
 	"strake/internal/stream"
@@ -71,12 +73,16 @@ func randomKey() []byte {
 // Ring is a cluster's data keys. The zero Ring has none, and its cluster is not encrypted.
 type Ring struct {
 	master string     // The ID of the key that wraps them all.
+	former []string   // The IDs of those that did. Release 0.9.0 records none, and drops these when it replaces the key.
 	keys   []*DataKey // Numbered from 1.
 	locked bool       // It has been read, and not opened since.
 }
 
 // Master is the ID of the master key that opens the ring, or empty if it has no keys.
 func (r *Ring) Master() string { return r.master }
+
+// HasForgotten reports whether the ring has had a master key whose ID it no longer knows.
+func (r *Ring) HasForgotten() bool { return len(r.former)+1 < len(r.keys) }
 
 // Newest is the key for new extents.
 func (r *Ring) Newest() *DataKey {
@@ -98,13 +104,20 @@ func (r *Ring) Numbered(number stream.KeyNumber) (*DataKey, error) {
 }
 
 // Rotate wraps an open ring with another master key. It also adds a data key, since the former master key and an old disk would open the others.
-func (r *Ring) Rotate(master Master) {
+func (r *Ring) Rotate(master Master) error {
+	if slices.Contains(r.former, master.ID) {
+		return fmt.Errorf("the master key %s has been replaced before, and must not come back; put a new key first where the coordinators get theirs", master.ID)
+	}
+	if r.master != "" {
+		r.former = append(r.former, r.master)
+	}
 	added := &DataKey{number: r.Newest().Number() + 1}
 	added.use(randomKey())
 	r.master, r.keys = master.ID, append(r.keys, added)
 	for _, k := range r.keys {
 		k.wrapped = master.wrapper.Seal(nil, nil, k.plain, k.label())
 	}
+	return nil
 }
 
 // Open unwraps the keys, unless that has been done since the ring was last read.
@@ -133,6 +146,9 @@ func (r *Ring) AppendTo(b []byte) []byte {
 	for _, k := range r.keys {
 		b = wire.AppendBytes(b, k.wrapped)
 	}
+	for _, id := range r.former {
+		b = wire.AppendBytes(b, id)
+	}
 	return b
 }
 
@@ -144,5 +160,8 @@ func (r *Ring) Read(from *wire.Reader) {
 			r.keys = append(r.keys, &DataKey{number: stream.KeyNumber(i + 1)})
 		}
 		r.keys[i].wrapped = append([]byte{}, from.Bytes()...)
+	}
+	for r.former = nil; from.Len() > 0; {
+		r.former = append(r.former, from.Text())
 	}
 }

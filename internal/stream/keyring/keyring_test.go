@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"strake/internal/wire"
+	"strake/test/must"
 )
 
 func read(ring *Ring, record []byte) *Ring {
@@ -19,10 +20,10 @@ func read(ring *Ring, record []byte) *Ring {
 func TestARingOpensOnlyWithItsLatestMasterKey(t *testing.T) {
 	first, second := NewMasterText(), NewMasterText()
 	var ring Ring
-	ring.Rotate(Holding(first).Held()[0])
+	must.Succeed(t, ring.Rotate(Holding(first).Held()[0]))
 	oldest, follower := ring.Newest(), read(new(Ring), ring.AppendTo(nil))
 	followed := follower.Newest()
-	ring.Rotate(Holding(second).Held()[0])
+	must.Succeed(t, ring.Rotate(Holding(second).Held()[0]))
 	record := ring.AppendTo(nil)
 	if bytes.Contains(record, oldest.plain) || bytes.Contains(record, ring.Newest().plain) {
 		t.Fatal("a data key is stored in the clear")
@@ -36,7 +37,7 @@ func TestARingOpensOnlyWithItsLatestMasterKey(t *testing.T) {
 	if !bytes.Equal(followed.Derive(7, 9), oldest.Derive(7, 9)) || !bytes.Equal(follower.Newest().Derive(7, 9), ring.Newest().Derive(7, 9)) {
 		t.Error("a follower derives other keys")
 	}
-	record[len(record)-1] ^= 1
+	record[bytes.Index(record, ring.Newest().wrapped)+len(ring.Newest().wrapped)-1] ^= 1
 	if read(new(Ring), record).Open(Holding(second)) == nil {
 		t.Error("a garbled ring opens")
 	}
@@ -91,5 +92,17 @@ func TestBadMasterKeysAreRefusedAndNotQuoted(t *testing.T) {
 		if _, err := ParseMasters(text); err == nil || err.Error() != want {
 			t.Errorf("%q gives %v", text, err)
 		}
+	}
+}
+
+func TestARingKnowsWhetherItRemembersEveryMasterKey(t *testing.T) {
+	var ring Ring
+	must.Succeed(t, ring.Rotate(Holding(NewMasterText()).Held()[0]))
+	first := ring.Master()
+	must.Succeed(t, ring.Rotate(Holding(NewMasterText()).Held()[0]))
+	record := ring.AppendTo(nil)
+	of090, found := bytes.CutSuffix(record, wire.AppendBytes(nil, first))
+	if !found || read(new(Ring), record).HasForgotten() || !read(&ring, of090).HasForgotten() {
+		t.Errorf("the former key %s is not at the end of the record, or is not missed", first)
 	}
 }

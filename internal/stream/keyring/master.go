@@ -73,7 +73,11 @@ type Masters struct {
 
 	mu   sync.Mutex
 	held []Master
+	seen map[string]Master // All that it has fetched, by ID. The cluster may need one that the source has since lost.
 }
+
+// maxSeen is reached only by a source that prints another key each time.
+const maxSeen = 1024
 
 // Holding returns Masters that have fetched that text, which must be valid, and always will.
 func Holding(text string) *Masters {
@@ -84,7 +88,7 @@ func Holding(text string) *Masters {
 	return m
 }
 
-// Reload fetches the keys again. If that fails, it keeps those that it had.
+// Reload fetches the keys again, and returns those that the source now has. Find still finds the earlier ones.
 func (m *Masters) Reload() ([]Master, error) {
 	if m == nil {
 		return nil, errors.New("this coordinator has no master key")
@@ -100,6 +104,14 @@ func (m *Masters) Reload() ([]Master, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.held = masters
+	if m.seen == nil {
+		m.seen = map[string]Master{}
+	}
+	for _, master := range masters {
+		if len(m.seen) < maxSeen {
+			m.seen[master.ID] = master
+		}
+	}
 	return masters, nil
 }
 
@@ -114,15 +126,26 @@ func (m *Masters) Held() []Master {
 }
 
 // Find returns the key with that ID.
-func (m *Masters) Find(id string) (_ Master, err error) {
-	held := m.Held()
-	if !slices.Contains(IDs(held), id) {
-		if held, err = m.Reload(); err != nil {
-			return Master{}, fmt.Errorf("the cluster is encrypted, and %w", err)
-		}
+func (m *Masters) Find(id string) (Master, error) {
+	if master, found := m.recall(id); found {
+		return master, nil
+	}
+	held, err := m.Reload()
+	if err != nil {
+		return Master{}, fmt.Errorf("the cluster is encrypted, and %w", err)
 	}
 	if i := slices.Index(IDs(held), id); i >= 0 {
 		return held[i], nil
 	}
 	return Master{}, fmt.Errorf("wrong master key: the cluster needs %s, and %s has only %s", id, m.Name, strings.Join(IDs(held), ", "))
+}
+
+func (m *Masters) recall(id string) (master Master, found bool) {
+	if m == nil {
+		return master, false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	master, found = m.seen[id]
+	return master, found
 }

@@ -57,7 +57,7 @@ func (s *Service) listMasterKeys(context.Context, rpc.None) ([]string, error) {
 func (k *keyKeeper) encryptIfNew() {
 	isNew := len(k.meta.nodes)+len(k.meta.sets) == 0 && k.meta.keys.Newest() == nil
 	if held := k.masters.Held(); isNew && len(held) > 0 && k.endpoint.Format().AtLeast(format.V9) {
-		k.rotate(held[0])
+		_ = k.rotate(held[0]) // A new ring refuses no key.
 	}
 }
 
@@ -70,23 +70,33 @@ func (k *keyKeeper) useMasterKey(ctx context.Context, id string) (rpc.None, erro
 		return rpc.None{}, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	return rpc.None{}, k.decide(ctx, func() error {
-		if k.meta.keys.Master() != id {
-			k.rotate(master)
-			k.announce("the master key is now %s, and new extents have data key %d", id, k.meta.keys.Newest().Number())
+		if k.meta.keys.Master() == id {
+			return nil
 		}
+		if newest := k.masters.Held()[0].ID; newest != id { // The order may have waited while other rotations were made.
+			return rpc.Errorf(rpc.Invalid, "the newest master key is %s, and no longer %s; run this again", newest, id)
+		}
+		if err := k.rotate(master); err != nil {
+			return rpc.Errorf(rpc.Invalid, "%v", err)
+		}
+		k.announce("the master key is now %s, and new extents have data key %d", id, k.meta.keys.Newest().Number())
 		return nil
 	})
 }
 
-func (k *keyKeeper) rotate(master keyring.Master) {
-	k.meta.keys.Rotate(master)
+func (k *keyKeeper) rotate(master keyring.Master) error {
+	if err := k.meta.keys.Rotate(master); err != nil {
+		return err
+	}
 	k.term.Submit(coordinator.Op{Key: recordKey(keysRecord, uint64(0)), Value: k.meta.keys.AppendTo(newRecord())})
+	return nil
 }
 
 func (k *keyKeeper) describe(ctx context.Context, _ rpc.None) (d stream.Encryption, err error) {
 	err = k.consult(ctx, func() error {
 		newest := k.meta.keys.Newest()
 		d.MasterKey, d.DataKey, d.PlainExtents = k.meta.keys.Master(), newest.Number(), k.meta.plainExtents
+		d.KnowsFormerKeys = !k.meta.keys.HasForgotten()
 		isOutdated := func(e *extent) bool { return e.key != newest }
 		for _, e := range k.meta.extents {
 			switch {

@@ -24,7 +24,7 @@ const rotationInterval = 15 * time.Second
 func (r *Run) rotateKeys(ctx context.Context, client *admin.Client) {
 	for ctx.Err() == nil {
 		turn, cancel := context.WithTimeout(ctx, rotationInterval)
-		if _, err := local.UseNewMasterKey(turn, client); err == nil {
+		if _, err := local.UseNewMasterKey(turn, client, false); err == nil {
 			r.rotations.Add(1)
 			_ = admin.RewriteOutdated(turn, client)
 			<-turn.Done()
