@@ -2,7 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -65,9 +64,8 @@ func (l *loader) noteHollow(key []byte) {
 
 // salvage returns one of a blob's rows without the bytes that the backup lacks.
 func (l *loader) salvage(key []byte, row partition.Row) (partition.Row, error) {
-	row, err := blob.WithBlockLength(key, row, maps.All(l.snapshot.MinVersions))
-	if err != nil || !slices.ContainsFunc(row.Spans, l.files.lacks) {
-		return row, err
+	if !slices.ContainsFunc(row.Spans, l.files.lacks) {
+		return row, nil
 	}
 	if !blob.IsUnacknowledged(key) {
 		l.noteHollow(key)

@@ -199,6 +199,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [cleared-copy-loses-pages](cleared-copy-loses-pages.md) | Two versions of a copied page blob shared their pages, and deleting one destroyed the other. | fixed |
 | [long-commit-overwrites](long-commit-overwrites.md) | A large commit, copy or rename that had been given up on overwrote a much later write. | fixed |
 | [whole-read-gets-416](whole-read-gets-416.md) | A read with no range got 416. | fixed |
+| [short-block](short-block.md) | An uncommitted block that a restore by 0.8.0 had shortened commits short. | open |
 
 ## Tables, queues and the catalog
 

@@ -118,13 +118,11 @@ func outline(b *rows, a *outlineArgs) (page outlinePage, err error) {
 }
 
 func (b *stages) outline(page *outlinePage, s stage, from []byte) error {
-	cursor, isWhole := b.tx.Scan(b.blockKeys(s, from)), b.wholeness()
+	cursor := b.tx.Scan(b.blockKeys(s, from))
 	for read := 0; cursor.Next(); {
-		pieces, err := parseRow(cursor.Row(), &none{})
+		pieces, err := currentBlock(cursor)
 		if err != nil {
 			return err
-		} else if !isWhole(pieces) {
-			continue
 		} else if read >= stepPieces {
 			page.more, page.next.blockID = true, append([]byte(nil), pieces[0].blockID...)
 			break
@@ -162,6 +160,9 @@ func (o *outliner) blocks(ctx context.Context, which BlockSource) ([]block, erro
 		}
 		all, more, o.args.from = outlined(all, page.pieces), page.more, page.next
 	}
+	if which == Uncommitted {
+		return blocksOf(all), nil
+	}
 	return namedBlocksOf(all, o.first.state.born), nil
 }
 
@@ -187,6 +188,6 @@ func blockListInSteps(ctx context.Context, r Ref, a blockListArgs) (BlockList, e
 		if err != nil {
 			return l, err
 		}
-		return BlockList{o.first.modified, o.first.state.size, describeBlocks(committed), describeBlocks(staged)}, nil
+		return describeList(o.first.modified, o.first.state.size, committed, staged), nil
 	})
 }

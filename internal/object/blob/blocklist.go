@@ -99,7 +99,7 @@ func (b *rows) blocks(h *head, s stage, which BlockSource) (committed, staged []
 		committed, err = b.committedBlocks(h)
 	}
 	if err == nil && which&Uncommitted != 0 && s.blocks > 0 {
-		staged, err = b.stages.stagedBlocks(s, maxPieces, b.stages.wholeness())
+		staged, err = b.stages.stagedBlocks(s, maxPieces)
 	}
 	return committed, staged, err
 }
@@ -140,7 +140,7 @@ func choose(choices []BlockChoice, committed, staged []block, take func(block, B
 		if chosen != nil && other != nil {
 			taken[&chosen[0]] = true
 		}
-		if chosen == nil || other != nil && taken[&other[0]] {
+		if chosen == nil || from == Uncommitted && chosen.hasUnknownEnd() || other != nil && taken[&other[0]] {
 			return errBlockList
 		}
 		if err := take(chosen, from); err != nil {
@@ -252,5 +252,10 @@ func blockList(b *rows, a *blockListArgs) (BlockList, error) {
 	if !b.layouts.mayStoreGaps() && slices.ContainsFunc(committed, block.hasUnknownEnd) { // The list could not be committed.
 		return BlockList{}, errIncomplete
 	}
-	return BlockList{p.Modified, p.Size, describeBlocks(committed), describeBlocks(staged)}, err
+	return describeList(p.Modified, p.Size, committed, staged), err
+}
+
+// describeList leaves out the uncommitted blocks that are broken.
+func describeList(modified Ticks, size int64, committed, staged []block) BlockList {
+	return BlockList{modified, size, describeBlocks(committed), describeBlocks(slices.DeleteFunc(staged, block.hasUnknownEnd))}
 }

@@ -112,12 +112,12 @@ func (b *stages) saveStage(s stage) {
 	}
 }
 
-// stagedBlocks returns the uncommitted blocks that are whole, in the order of their IDs. It refuses more than limit pieces.
-func (b *stages) stagedBlocks(s stage, limit int, isWhole func(block) bool) ([]block, error) {
+// stagedBlocks returns the uncommitted blocks in the order of their IDs, with marks for those that are broken. It refuses more than limit pieces.
+func (b *stages) stagedBlocks(s stage, limit int) ([]block, error) {
 	var blocks []block
 	cursor := b.tx.Scan(b.blockKeys(s, nil))
 	for cursor.Next() {
-		pieces, err := parseCurrent(cursor, &none{})
+		pieces, err := currentBlock(cursor)
 		if err == nil {
 			err = b.reservePieces(len(pieces))
 		}
@@ -125,9 +125,7 @@ func (b *stages) stagedBlocks(s stage, limit int, isWhole func(block) bool) ([]b
 		if err != nil || limit < 0 {
 			return nil, cmp.Or(err, error(errTooFragmented))
 		}
-		if isWhole(pieces) {
-			blocks = append(blocks, pieces)
-		}
+		blocks = append(blocks, pieces)
 	}
 	return blocks, cursor.Err()
 }
@@ -220,7 +218,7 @@ func (b *rows) takeBlock(id []byte, d *Body, last []Piece) (block, error) {
 	} else if len(id) == 0 || len(pieces) == 0 {
 		return nil, errBlockIDLength
 	}
-	pieces[0].blockID, pieces[0].sum = id, uint64(lengthOf(pieces))
+	pieces[0].blockID = id
 	return pieces, nil
 }
 

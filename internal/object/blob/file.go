@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"strake/internal/partition"
 )
@@ -60,9 +61,10 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 	}
 	var staged []block
 	if s.idBytes == positionBytes {
-		if staged, err = b.stages.stagedBlocks(s, math.MaxInt, block.hasNoGap); err != nil {
+		if staged, err = b.stages.stagedBlocks(s, math.MaxInt); err != nil {
 			return Receipt{}, err
 		}
+		staged = slices.DeleteFunc(staged, block.hasUnknownEnd)
 	}
 	added, used, ok := chooseAppends(staged, h.Size, a.Length-sizeOf(last))
 	if last != nil {

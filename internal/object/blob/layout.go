@@ -121,7 +121,7 @@ func (b *layouts) somePieces(h *head, from, to int64, limit int) (pieces []Piece
 }
 
 // mayStoreGaps reports whether the mark of a gap may be copied to a row. Release 0.8.0 would list the blocks around it wrongly.
-func (b *layouts) mayStoreGaps() bool { return b.tx.Format().AtLeast(format.V9) }
+func (b *rowStore) mayStoreGaps() bool { return b.tx.Format().AtLeast(format.V9) }
 
 // storedPieces is somePieces with any gaps left as they are.
 func (b *layouts) storedPieces(h *head, from, to int64, limit int) (pieces []Piece, reached int64, err error) {

@@ -209,13 +209,13 @@ func (b *stages) addStaged(m *Movable, s stage, a *movableArgs) error {
 	if s.blocks == 0 {
 		return nil
 	}
-	cursor, isWhole := b.tx.Scan(b.blockKeys(s, a.from.blockID)), b.wholeness()
+	cursor := b.tx.Scan(b.blockKeys(s, a.from.blockID))
 	for cursor.Next() {
-		pieces, err := parseCurrent(cursor, &none{})
+		pieces, err := currentBlock(cursor)
 		if err := cmp.Or(err, b.reservePieces(len(pieces))); err != nil {
 			return err
 		}
-		if !isWhole(pieces) {
+		if pieces.hasUnknownEnd() && !b.mayStoreGaps() {
 			continue
 		}
 		if len(m.Pieces) >= max(1, a.limit) {

@@ -17,7 +17,7 @@ type Piece struct {
 	Skip   int64
 
 	blockID []byte // Set on the first piece of each block of a block blob.
-	sum     uint64 // Beside an ID, the block's length or, if it was appended to a file, its checksum. It may be zero.
+	sum     uint64 // Beside the ID of a block that was appended to a file, the checksum of the whole block.
 	written Ticks  // In a page blob, when. Spans move, so they cannot tell pages apart.
 	cleared bool   // It has no bytes, and only records when pages were cleared or, with a Skip, that bytes are lost.
 }

@@ -5,10 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"strake/internal/partition"
-	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/test/must"
@@ -128,17 +126,11 @@ func TestAnUncommittedBlockThatLacksAPieceIsNotCommittedOrMoved(t *testing.T) {
 		f.ok(f.put(Creation{Type: BlockBlob}))
 		must.Succeed(t, f.ref.PutBlock(t.Context(), []byte{1}, f.inPieces([]byte("one")), Conditions{}))
 		must.Succeed(t, f.ref.PutBlock(t.Context(), []byte{2}, f.inPieces([]byte("two")), Conditions{}))
-		must.Succeed(t, f.store.Rewrite(0, func(key []byte, row partition.Row, _ time.Duration) ([]byte, partition.Row, error) {
-			if _, name := keys.Split(key); MayHaveSpans(key) && name[0] == blockRow && name[len(name)-1] == 2 {
-				pieces := slices.Delete(must.Get(parseRow(row, &none{})), lost, lost+1)
-				row.Value, row.Spans = appendEncoded([]byte{formatVersion}, &record{&none{}, pieces}), spansOf(pieces)
-			}
-			return key, row, nil
-		}))
+		f.dropPieces(2, lost, lost+1)
 		if _, err := f.ref.PutBlockList(t.Context(), []BlockChoice{{[]byte{2}, Latest}}, Attributes{}, Conditions{}); refusalCode(err) != refusalCode(errBlockList) {
 			t.Fatalf("without piece %d, the commit got %v", lost, err)
 		}
-		if m := must.Get(f.ref.Movable(t.Context(), MoveOptions{})); lengthOf(m.Pieces) != 3 {
+		if m := must.Get(f.ref.Movable(t.Context(), MoveOptions{})); lengthOf(slices.DeleteFunc(m.Pieces, Piece.isLost)) != 3 {
 			t.Errorf("without piece %d, a rename takes %d bytes", lost, lengthOf(m.Pieces))
 		}
 	}

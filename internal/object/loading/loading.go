@@ -11,8 +11,6 @@ package loading
 
 import (
 	"crypto/rand"
-	"iter"
-	"strings"
 
 	"strake/internal/partition"
 )
@@ -24,16 +22,6 @@ const prefix = "restore/"
 
 // NewRestore draws a name.
 func NewRestore() Restore { return Restore(prefix + rand.Text()) }
-
-// HasFilled reports whether any restore has been under way in a range, or has ended there.
-func HasFilled(minVersions iter.Seq2[string, uint64]) bool {
-	for scope := range minVersions {
-		if strings.HasPrefix(scope, prefix) {
-			return true
-		}
-	}
-	return false
-}
 
 // Phase is that of a restore in one range.
 type Phase uint8
