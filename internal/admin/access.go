@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/format"
 	"strake/internal/object/account"
+	"strake/internal/rpc"
 	"strake/internal/wait"
 )
 
@@ -20,31 +21,41 @@ func (c *Client) Decide(ctx context.Context, choice account.Choice) (account.Dec
 	return d, err
 }
 
-// LeastVersion is the leader's, and rises with each loss from now on. A leader of 0.8.0 does not tell it.
-func (c *Client) LeastVersion(ctx context.Context) (least uint64, known bool) {
+// LeastVersion is the leader's, and rises with each loss from now on. It may fail with ErrOldLeader.
+func (c *Client) LeastVersion(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	d, err := ask(ctx, c, account.Decide, account.AsBefore)
-	return d.LeastVersion, err == nil
+	if isOldLeader(c, err) {
+		err = ErrOldLeader
+	}
+	return d.LeastVersion, err
 }
 
-// AwaitReopened reports whether every account is open, once that is so or the timeout has passed.
-func (c *Client) AwaitReopened(ctx context.Context, d account.Decision, timeout time.Duration) bool {
+// LatestDecision is the leader's, and may be of an earlier loss.
+func (c *Client) LatestDecision(ctx context.Context) (account.Decision, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	return ask(ctx, c, account.AskDecision, rpc.None{})
+}
+
+// AwaitReopened returns the accounts' rows and whether every account is open, once that is so or the timeout has passed.
+func (c *Client) AwaitReopened(ctx context.Context, d account.Decision, timeout time.Duration) (known account.Snapshot, open bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	accounts, err := c.Accounts(ctx)
 	if err != nil {
-		return false
+		return known, false
 	}
-	for known := (account.Snapshot{}); ; {
+	for {
 		if s, err := account.Load(ctx, accounts.Executor, known); err == nil && s.LeastVersion() >= d.LeastVersion {
 			known = s
 			if !standIn(ctx, accounts, s, d) && !s.Awaits(d, accounts.Configured) {
-				return len(s.Closed(accounts.Configured)) == 0
+				return s, len(s.Closed(accounts.Configured)) == 0
 			}
 		}
 		if wait.Sleep(ctx, retryPause) != nil { // Access that is kept needs no write, once the leader knows of it.
-			return known.Format() >= format.V9 && len(known.Given(d).Closed(accounts.Configured)) == 0
+			return known, known.Format() >= format.V9 && len(known.Given(d).Closed(accounts.Configured)) == 0
 		}
 	}
 }

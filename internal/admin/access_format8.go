@@ -2,39 +2,87 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"sync"
+	"syscall"
+	"time"
 
 	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // During an upgrade, nodes of 0.8.0 may run. They close no account, and carry out no decision.
 
-// CheckCanRenew comes before a loss after which access is to be renewed. It needs no leader.
-func (c *Client) CheckCanRenew(ctx context.Context) error {
+// CheckCanRenew comes before a loss after which access is to be renewed. It needs no leader. A node that is silent may be
+// paused or cut off, and of any release, so the operator must name it among those to go on without.
+func (c *Client) CheckCanRenew(ctx context.Context, without []string) error {
 	c.LearnFormat(ctx)
 	if c.Endpoint.Format().AtLeast(format.V9) {
 		return nil
 	}
-	var nodes []NodeStatus
-	for _, n := range c.Cluster.Nodes {
-		nodes = append(nodes, NodeStatus{ID: n.ID, Addr: n.Addr, State: Up})
+	addrs := map[string]string{}
+	for _, n := range c.Recovery().extentNodes(ctx) {
+		addrs[n.ID] = n.Addr
 	}
-	c.probe(ctx, nodes)
-	var old []string
-	for _, n := range nodes {
-		if n.State != Down && n.NewestFormat < format.V9 {
-			old = append(old, n.ID)
+	for _, n := range c.Cluster.Nodes {
+		addrs[n.ID] = n.Addr
+	}
+	for _, id := range without {
+		if addrs[id] == "" {
+			return fmt.Errorf("nothing was done, since there is no node %q", id)
+		}
+	}
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(addrs)), c.Membership.Current().Removes)
+	isOld, failures := make([]bool, len(ids)), make([]error, len(ids))
+	var asking sync.WaitGroup
+	for i, id := range ids {
+		asking.Go(func() { isOld[i], failures[i] = c.runsOldRelease(ctx, id, addrs[id]) })
+	}
+	asking.Wait()
+	var old, silent []string
+	for i, id := range ids {
+		if isOld[i] {
+			old = append(old, id)
+		} else if failures[i] != nil && !slices.Contains(without, id) {
+			silent = append(silent, id)
 		}
 	}
 	if len(old) > 0 {
 		return fmt.Errorf("nothing was done, since the release on %s cannot close an account or renew its access: restart those nodes with this program first", strings.Join(old, ", "))
+	} else if len(silent) > 0 {
+		return fmt.Errorf("nothing was done, since there is no answer from %s, which may run a release that cannot close an account or renew its access: "+
+			"bring those nodes back or, if they are switched off or have been upgraded, give --without %s", strings.Join(silent, ", "), strings.Join(slices.Concat(without, silent), ","))
 	}
 	return nil
 }
+
+// runsOldRelease fails unless the node answers, or its machine says that it does not run.
+func (c *Client) runsOldRelease(ctx context.Context, id, addr string) (bool, error) {
+	const timeout = 5 * time.Second // For one that is starting.
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		health, err := AskHealth.Call(ctx, c.Endpoint.Peer(addr), rpc.None{})
+		switch {
+		case err == nil:
+			return health.ID == id && max(health.NewestFormat, health.SharedWith090) < format.V9, nil
+		case rpc.CodeOf(err) == rpc.Unreachable && strings.HasSuffix(err.Error(), syscall.ECONNREFUSED.Error()):
+			return false, nil
+		case wait.Sleep(ctx, retryPause) != nil:
+			return false, err
+		}
+	}
+}
+
+// ErrOldLeader is the failure of a question that a leader of 0.8.0 does not know.
+var ErrOldLeader = errors.New("the leader runs 0.8.0")
 
 func isOldLeader(c *Client, err error) bool {
 	return !c.Endpoint.Format().AtLeast(format.V9) && rpc.CodeOf(err) == rpc.Unavailable && strings.Contains(err.Error(), "does not serve method")

@@ -31,10 +31,15 @@ const (
 )
 
 // Recovery is what a Client does for a cluster whose coordinators have lost their state. None of it needs a leader.
-type Recovery struct{ *Client }
+type Recovery struct {
+	*Client
+
+	// BeforeInstall, if it is set, is called once a Rebuild has passed its last check, and before it can have any effect.
+	BeforeInstall func()
+}
 
 // Recovery returns that part of the client.
-func (c *Client) Recovery() Recovery { return Recovery{c} }
+func (c *Client) Recovery() Recovery { return Recovery{Client: c} }
 
 // ReadMirror asks every extent node for what it holds of the managers' state.
 func (c Recovery) ReadMirror(ctx context.Context) (mirror.Finding, error) {
@@ -195,6 +200,9 @@ func (c Recovery) replaceState(ctx context.Context, members []coordinator.Member
 	err := tellEach(ctx, c.Client, members, coordinator.Halt, incarnation)
 	if err == nil {
 		err = c.checkStillLatest(ctx, rebuild, order.Known)
+	}
+	if err == nil && c.BeforeInstall != nil {
+		c.BeforeInstall()
 	}
 	rebuild.State.Changes = append(slices.Clip(rebuild.State.Changes), coordinator.EncodeOps(ops))
 	encoded := wire.Marshal(rebuild)

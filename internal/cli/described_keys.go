@@ -2,12 +2,16 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/format"
 	"strake/internal/local"
 	"strake/internal/object/account"
 )
@@ -18,25 +22,47 @@ import (
 // It leaves random keys, by which a restore still tells that those in the nodes' files have been replaced.
 func forgetKeys(cmd *cobra.Command, client *admin.Client, choice account.Choice) {
 	if choice == account.Renew {
-		warnOfOldKeys(cmd, describeKeys(client, local.NewKey(), local.NewKey()))
+		described := *client.Cluster // The client goes on reading its own.
+		warnOfOldKeys(cmd, local.Update(&described, func() error { described.SetKeys(newStandInKey(), newStandInKey()); return nil }))
 	}
 }
 
-// recordOwnKeys takes the keys that the cluster stores for its own account.
+// A stand-in is random bytes and then their digest, so that a later command can tell it from a key that somebody may need.
+const standInRandomBytes = 32
+
+func newStandInKey() string {
+	random := make([]byte, standInRandomBytes)
+	rand.Read(random)
+	return standInOf(random)
+}
+
+func standInOf(random []byte) string {
+	digest := sha256.Sum256(random)
+	return base64.StdEncoding.EncodeToString(slices.Concat(random, digest[:]))
+}
+
+// hasForgottenKeys reports whether the description still has what forgetKeys left, perhaps for a renewal that never came.
+func hasForgottenKeys(client *admin.Client) bool {
+	described, err := admin.Load(client.Cluster.Dir)
+	if err != nil {
+		return false
+	}
+	key, _ := base64.StdEncoding.DecodeString(described.Key)
+	return len(key) > standInRandomBytes && described.Key == standInOf(key[:standInRandomBytes])
+}
+
+// recordOwnKeys takes the keys by which the cluster admits its own account.
 func recordOwnKeys(cmd *cobra.Command, client *admin.Client) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), reopenWait)
 	defer cancel()
-	s, err := account.Load(ctx, client.Executor(ctx), account.Snapshot{})
-	if own, found := s.Find(client.Cluster.Account, []account.Account{{Name: client.Cluster.Account}}); err == nil && found && len(own.Keys[0]) > 0 {
-		encode := base64.StdEncoding.EncodeToString
-		err = describeKeys(client, encode(own.Keys[0]), encode(own.Keys[1]))
+	registry, err := client.Accounts(ctx)
+	if err == nil && !client.Endpoint.Format().AtLeast(format.V9) { // Only the nodes' files may have them.
+		registry.Configured = account.Union(account.AskConfigured(ctx, frontendsOf(client)), registry.Configured)
+	}
+	if err == nil {
+		err = recordKeys(ctx, registry, *client.Cluster)
 	}
 	warnOfOldKeys(cmd, err)
-}
-
-func describeKeys(client *admin.Client, first, second string) error {
-	described := *client.Cluster // The client goes on reading its own.
-	return local.Update(&described, func() error { described.SetKeys(first, second); return nil })
 }
 
 // warnOfOldKeys lets the command go on, since a file that cannot be written must not hold up a recovery.

@@ -28,7 +28,7 @@ type rebuildReport struct {
 	Unfenced     []string `json:"unfenced,omitempty"`
 	LinksNotKept string   `json:"links_not_kept,omitempty"`
 
-	Access accessOutcome `json:"access,omitempty"`
+	Access accessOutcome `json:"access,omitzero"`
 }
 
 func rebuildCommand() *cobra.Command {
@@ -94,8 +94,9 @@ func rebuild(cmd *cobra.Command, client *admin.Client, r *rebuildReport, found m
 		choice = account.AsBefore
 	}
 	client.TellOfCoordinators(ctx)
-	forgetKeys(cmd, client, choice)
-	rebuilt, err := client.Recovery().Rebuild(ctx, found, choice)
+	recovery := client.Recovery()
+	recovery.BeforeInstall = func() { forgetKeys(cmd, client, choice) }
+	rebuilt, err := recovery.Rebuild(ctx, found, choice)
 	if err != nil {
 		return err
 	}
@@ -105,9 +106,6 @@ func rebuild(cmd *cobra.Command, client *admin.Client, r *rebuildReport, found m
 		r.LinksNotKept = err.Error()
 	}
 	r.Access = awaitReopened(cmd, client, rebuilt.Decision, reopenWait)
-	if sure && r.Access != accessClosed { // Any choice was for an earlier loss.
-		r.Access = accessUnchanged
-	}
 	return nil
 }
 

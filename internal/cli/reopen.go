@@ -16,7 +16,6 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/object/account"
-	"strake/internal/rpc"
 )
 
 const (
@@ -39,13 +38,17 @@ var errNoChoice = errors.New("nothing was done, since a loss of data may undo a 
 	"give --keep-access to admit by what is stored, or --renew-access to replace all keys and drop all grants, public access and policies")
 
 // accessFlags are those of a command that accepts a loss.
-type accessFlags struct{ keep, renew bool }
+type accessFlags struct {
+	keep, renew bool
+	without     []string
+}
 
 func addAccessFlags(cmd *cobra.Command) *accessFlags {
 	f := new(accessFlags)
 	cmd.Long += accessHelp
 	cmd.Flags().BoolVar(&f.keep, "keep-access", false, "admit by the keys, grants and policies that are stored")
 	cmd.Flags().BoolVar(&f.renew, "renew-access", false, "replace all keys, and drop all grants, public access and policies")
+	cmd.Flags().StringSliceVar(&f.without, "without", nil, "amid an upgrade from 0.8.0, renew though these `NODES` are silent: none of them runs that release")
 	return f
 }
 
@@ -64,7 +67,7 @@ func (f *accessFlags) choose(cmd *cobra.Command, client *admin.Client) (choice a
 		err = errNoChoice
 	}
 	if choice == account.Renew {
-		err = client.CheckCanRenew(cmd.Context())
+		err = client.CheckCanRenew(cmd.Context(), f.without)
 	}
 	return choice, err
 }
@@ -96,58 +99,44 @@ func askForChoice(ctx context.Context, in io.Reader, out io.Writer) (account.Cho
 	return 0, errNoChoice
 }
 
-// accessOutcome is what a command that has accepted a loss says of the accounts.
-type accessOutcome string
-
-const (
-	accessUnchanged accessOutcome = "unchanged"
-	accessKept      accessOutcome = "kept"
-	accessRenewed   accessOutcome = "renewed"
-	accessClosed    accessOutcome = "closed"
-)
-
-func (o accessOutcome) explain() string {
-	switch o {
-	case accessUnchanged:
-		return "Nothing has gone back, so access is unchanged."
-	case accessKept:
-		return "The accounts are open, with their access as it is stored."
-	case accessRenewed:
-		return "The accounts are open, with their access renewed: strake account keys NAME shows the new keys."
-	}
-	return "Some accounts are closed until their ranges are served. If strake status still says accounts-closed then, run strake account reopen."
-}
-
-func awaitReopened(cmd *cobra.Command, client *admin.Client, d account.Decision, timeout time.Duration) accessOutcome {
-	switch {
-	case !client.AwaitReopened(cmd.Context(), d, timeout):
-		return accessClosed
-	case d.Choice == account.Renew:
-		recordOwnKeys(cmd, client)
-		return accessRenewed
-	case d.Choice == account.Keep:
-		return accessKept
-	}
-	return accessUnchanged
-}
-
 // mindingLoss gives the leader an order that may make a range go back. If none has, the choice is not needed.
 func mindingLoss(cmd *cobra.Command, client *admin.Client, choice account.Choice, order func() error) (accessOutcome, error) {
 	ctx := cmd.Context()
-	before, knewBefore := client.LeastVersion(ctx)
-	err := order()
-	after, knowsAfter := client.LeastVersion(ctx)
+	before, err := client.LeastVersion(ctx)
+	if err == admin.ErrOldLeader && choice == account.Keep { // It cannot say whether anything goes back.
+		return afterLoss(cmd, client, choice, order())
+	} else if err != nil {
+		return accessOutcome{}, fmt.Errorf("nothing was done: %w", err)
+	}
+	failure := order()
+	after, err := client.LeastVersion(ctx)
+	if err != nil {
+		return accessOutcome{}, errUndecided(failure, err)
+	}
+	earlier, err := client.LatestDecision(ctx) // It may be under way.
 	switch {
-	case !knewBefore || !knowsAfter || after != before:
-		return afterLoss(cmd, client, choice, err)
-	case err != nil:
-		return "", err
+	case after != before && err != nil:
+		return accessOutcome{}, errUndecided(failure, err)
+	case after != before && (earlier.LeastVersion != after || earlier.Since > before):
+		return afterLoss(cmd, client, choice, failure)
+	case failure != nil:
+		return accessOutcome{}, failure
 	}
-	earlier, _ := account.AskDecision.CallWithin(ctx, reopenWait, client.Leader, rpc.None{}) // It may be under way.
-	if !client.AwaitReopened(ctx, earlier, reopenWait) {
-		return accessClosed, nil
+	if _, open := client.AwaitReopened(ctx, earlier, reopenWait); !open {
+		return accessOutcome{word: accessClosed}, nil
+	} else if hasForgottenKeys(client) {
+		recordOwnKeys(cmd, client)
 	}
-	return accessUnchanged, nil
+	return accessOutcome{word: accessUnchanged}, nil
+}
+
+// errUndecided is for an order, which may have failed too, after which the leader could not be told of the choice.
+func errUndecided(failure, cause error) error {
+	const remedy = "the accounts may be closed until you run strake account reopen"
+	if failure != nil {
+		return fmt.Errorf("%w; %s", failure, remedy)
+	}
+	return fmt.Errorf("that is done, but %s: %w", remedy, cause)
 }
 
 // afterLoss follows an order that may have closed the accounts, as even one that has failed may. It returns that failure, if any.
@@ -155,14 +144,12 @@ func afterLoss(cmd *cobra.Command, client *admin.Client, choice account.Choice, 
 	forgetKeys(cmd, client, choice)
 	d, err := client.Decide(cmd.Context(), choice)
 	switch {
-	case failure != nil && err != nil:
-		return "", fmt.Errorf("%w; the accounts may be closed until you run strake account reopen", failure)
 	case err != nil:
-		return "", fmt.Errorf("that is done, but the accounts stay closed until you run strake account reopen: %w", err)
+		return accessOutcome{}, errUndecided(failure, err)
 	case failure != nil && choice == account.Renew:
-		return "", fmt.Errorf("%w; access is being renewed all the same, and strake account keys will show the new keys", failure)
+		return accessOutcome{}, fmt.Errorf("%w; access is being renewed all the same, and strake account keys will show the new keys", failure)
 	case failure != nil:
-		return "", failure
+		return accessOutcome{}, failure
 	}
 	return awaitReopened(cmd, client, d, reopenWait), nil
 }
@@ -197,10 +184,11 @@ be treated otherwise. It leaves an open account alone, and can be run again.`,
 		if slices.Contains(closed, client.Cluster.Account) {
 			forgetKeys(cmd, client, choice)
 		}
-		if err := reopenAccounts(cmd, client, registry, choice, args); err != nil {
+		opened, err := reopenAccounts(cmd, client, registry, choice, args)
+		if err != nil {
 			return err
 		}
-		outcome := map[account.Choice]accessOutcome{account.Keep: accessKept, account.Renew: accessRenewed}[choice]
+		outcome := concludeReopening(cmd, client, opened, closed)
 		return report(cmd, map[string]any{"reopened": closed, "access": outcome}, "Reopened %s. %s", strings.Join(closed, ", "), outcome.explain())
 	})
 }
@@ -220,22 +208,29 @@ func closedAmong(ctx context.Context, client *admin.Client, registry *account.Re
 	return slices.DeleteFunc(s.Closed(registry.Configured), func(name string) bool { return len(names) > 0 && name != names[0] }), nil
 }
 
-func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.Registry, choice account.Choice, names []string) error {
+// reopenAccounts returns the rows as that has left them.
+func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.Registry, choice account.Choice, names []string) (s account.Snapshot, err error) {
 	ctx := cmd.Context()
 	if len(names) > 0 {
 		if _, err := client.Decide(ctx, account.AsBefore); err != nil { // The next loss must close it again.
-			return err
+			return s, err
 		}
-		err := registry.Reopen(ctx, names[0], choice)
-		if err == nil && choice == account.Renew && names[0] == client.Cluster.Account {
-			recordOwnKeys(cmd, client)
+		if err := registry.Reopen(ctx, names[0], choice); err != nil {
+			return s, err
 		}
-		return err
+		if s, err = account.Load(ctx, registry.Executor, s); err == nil {
+			err = s.CheckOpen(names[0])
+		}
+		return s, err
 	}
 	const timeout = time.Minute
 	d, err := client.Decide(ctx, choice)
-	if err == nil && awaitReopened(cmd, client, d, timeout) == accessClosed {
-		return errors.New("some accounts are still closed, and the leader goes on with them; strake status names them, and any ranges that they wait for")
+	if err != nil {
+		return s, err
 	}
-	return err
+	s, open := client.AwaitReopened(ctx, d, timeout)
+	if !open {
+		err = errors.New("some accounts are still closed, and the leader goes on with them; strake status names them, and any ranges that they wait for")
+	}
+	return s, err
 }

@@ -429,6 +429,9 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that was restored in parts brought back a deleted file after a step of the calendar. | fixed |
 | [lost-pages-fail-listing](lost-pages-fail-listing.md) | Get Page Ranges got 500 for a restored blob with lost pages. | fixed |
 | [renewed-key-restored](renewed-key-restored.md) | A restore brought back the keys that a renewal of access had ended. | fixed |
+| [renewal-passes-slow-node](renewal-passes-slow-node.md) | A slow node of 0.8.0 was taken for one that was gone. | fixed |
+| [renewal-not-made](renewal-not-made.md) | A command said that access had been renewed, and the old keys worked. | fixed |
+| [refused-renewal-erases-keys](refused-renewal-erases-keys.md) | A rebuild that was refused overwrote the keys in `cluster.json`. | fixed |
 | [lost-bytes-refuse-upload](lost-bytes-refuse-upload.md) | An upload in blocks could not replace a restored blob that had lost bytes. | fixed |
 | [restore-pays-for-each-name](restore-pays-for-each-name.md) | A restore read its backup again, and made a durable write, for each table and container. | fixed |
 

@@ -117,6 +117,9 @@ type record struct {
 	FormerKeys []fingerprint  `cbor:"FormerKeys,omitempty"` // They admit nobody, and configurations may still name them.
 
 	RenewedTerm uint32 `cbor:"RenewedTerm,omitempty"` // See Snapshot.IsRenewedIn. It too needs format 9.
+
+	// KeptAt is the least version at which it was last confirmed with no renewal. It serves only to report that, so an earlier release may drop it.
+	KeptAt uint64 `cbor:"KeptAt,omitempty"`
 }
 
 // withSettings returns an account with all that the record says of it, but for its keys.

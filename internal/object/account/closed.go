@@ -86,7 +86,23 @@ func (s Snapshot) confirmedForAll() uint64 {
 }
 
 // confirm always raises the number, which is how a site that takes no writes knows to allow the change.
-func (s Snapshot) confirm(r record) record {
-	r.Confirmed = max(r.Confirmed, s.LeastVersion()) + 1
+func (s Snapshot) confirm(r record, after Choice) record {
+	r.Confirmed, r.KeptAt = max(r.Confirmed, s.LeastVersion())+1, 0
+	if after != Renew {
+		r.KeptAt = s.LeastVersion()
+	}
 	return r
+}
+
+// SortByReopening says of open accounts which have had their access renewed since the last loss. One that has been made since is neither.
+func (s Snapshot) SortByReopening(names []string) (renewed, kept []string) {
+	for _, name := range names {
+		switch r, _ := s.find(name); {
+		case s.LeastVersion() == 0 || r.Confirmed < s.LeastVersion() || r.KeptAt == s.LeastVersion():
+			kept = append(kept, name)
+		case r.Confirmed > s.LeastVersion():
+			renewed = append(renewed, name)
+		}
+	}
+	return renewed, kept
 }

@@ -65,7 +65,7 @@ func (g Registry) CarryOut(ctx context.Context, d Decision) error {
 			if r.Confirmed > d.LeastVersion || !isTrusted(s, *r) {
 				return errUnchanged
 			}
-			*r = s.confirm(*r)
+			*r = s.confirm(*r, Keep)
 			return isDue(s)
 		})
 	}

@@ -89,7 +89,7 @@ func (g opener) confirmAccess(ctx context.Context, name string, choice Choice, i
 		return err
 	}
 	return g.edit(ctx, name, func(s Snapshot, r *record) error {
-		*r = s.confirm(*r)
+		*r = s.confirm(*r, choice)
 		return isDue(s)
 	})
 }
@@ -165,7 +165,7 @@ func (g opener) settleIssuers(ctx context.Context, opening string, choice Choice
 		case choice == Renew:
 			r.Issuers = nil
 		}
-		*r = s.confirm(*r)
+		*r = s.confirm(*r, choice)
 		return isDue(s)
 	})
 }

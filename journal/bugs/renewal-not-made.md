@@ -1,0 +1,27 @@
+# renewal-not-made: a command said that access had been renewed, and the old keys worked
+
+## How it showed
+
+An independent test of recovery paused the coordinators for 14 s during `extent force-seal --renew-access`, with no log to seal. The command reported a renewal, and the old key got 200, in 3 runs of 3.
+
+## Cause
+
+The command asks for the least version before and after its order, and took an unanswered question for a loss. The decision then found nothing closed. The report came from the operator's choice, and not from what had been done.
+
+The same report was false if another command had kept an account meanwhile, or if `account reopen NAME` found the account open after its prompt.
+
+## Fix
+
+Without the first answer the command gives no order. Without the second it fails, and names `strake account reopen`. Only a leader of 0.8.0, which cannot answer, is still presumed to have lost something, and only for keeping access.
+
+The report is read from the rows. An account counts as renewed if its own confirmation is later than the loss, and is not marked as kept.
+
+Comparing the keys before and after was the first idea, but the rows often cannot be read before the leader has begun. The mark is on the kept accounts, and not on the renewed ones, because a leader of 0.9.0 renews without any mark.
+
+## Tests
+
+`TestAnUnansweredQuestionIsNotTakenForALoss` and `TestTheOutcomeIsWhatWasDoneToTheAccounts`.
+
+## Cost
+
+A field in the account's row, which earlier releases may drop. If `account reopen NAME --keep-access` of 0.9.0 runs beside a renewal, that account is still reported as renewed.
