@@ -49,7 +49,8 @@ The key was to lie on no data disk. But a node must run from its folder and the 
 | Give each coordinator only a share of the key, of which a majority makes the whole | This alone would protect a machine with one disk and no key service. But no coordinator could lead before it had asked the others, and a rotation, a replacement and a rebuild would each need a rule for shares. The folder's other secrets would stay on the disk. It was not built. |
 | Move only the key, as a systemd credential | That is a copy made at the start, so a rotation would need a restart. The first account's keys would stay among the data. |
 | Have the unit give `--data-dir` | It would silently override an operator's own `data_dir`, and the node would write its access log in `/etc`. |
-| **Put the folder in `/etc/strake`, and start a relative `data_dir` from `--state-dir`** | Built. `/var/lib/strake/NODE` has the same files as before, less the secrets, so an existing node moves by moving those. |
+| Start a relative `data_dir` from `--state-dir` | Built, and undone: it [hid the data](bugs/state-dir-hides-data.md) of nodes that had that setting. |
+| **Put the folder in `/etc/strake`, and give `--work-dir`** | Built. `/var/lib/strake/NODE` has the same files as before, less the secrets, so an existing node moves by moving those. |
 
 The price is that `strake certs renew` no longer replaces a packaged coordinator's `issuer.pem`, which has a key and lasts ten years. The chart needed no change, since its key is in a Secret. `strake up` keeps the key in DIR, outside every data directory: it has one directory and is for development.
 

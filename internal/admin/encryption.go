@@ -69,3 +69,22 @@ func rekeyRanges(ctx context.Context, c *Client, state stream.Encryption) error 
 	}
 	return owners.Wait()
 }
+
+// exposedKeys is a notice if some coordinator's master key lies on a disk of its data.
+func exposedKeys(s *Status) []Cause {
+	var files []string
+	for _, n := range s.Nodes {
+		if n.exposedKey != "" {
+			files = append(files, n.exposedKey+" on "+n.ID)
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	const harm = " Whoever has such a disk and a storage node's can read the data."
+	return []Cause{{
+		Code: "master-key-exposed", Level: Healthy,
+		Text: sentence(files, "The master key lies on a data disk, in %s."+harm, "The master key lies on data disks, in %s."+harm),
+		Next: "Keep the key elsewhere, and name its place in master_key. Then replace it with `strake encryption rotate`.",
+	}}
+}

@@ -48,6 +48,8 @@ type Health struct {
 
 	Dashboard string `cbor:"Dashboard,omitempty"` // The URL of its admin port.
 
+	ExposedKey string `cbor:"ExposedKey,omitempty"` // The file of a coordinator's master key, if that is on a disk of its data.
+
 	// These are the newest formats that the node shares with 0.8.0 and with 0.9.0. Each release's finalize goes by its own
 	// field alone, and so cannot raise a cluster to a format that it does not know. Their nodes give no NewestFormat.
 	SharedWith080 format.Version `cbor:"NewestFormat"`
@@ -73,7 +75,7 @@ func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
 				}
 				n.Rack, n.Roles, n.Version, n.Traffic = health.Rack, health.Roles, health.Version, health.Traffic
 				n.Dashboard, n.NewestFormat, n.CertificateExpiry = health.Dashboard, max(health.NewestFormat, health.SharedWith090, health.SharedWith080), timeOrZero(health.CertificateExpiry)
-				n.certificateDue = timeOrZero(health.CertificateDue)
+				n.certificateDue, n.exposedKey = timeOrZero(health.CertificateDue), health.ExposedKey
 				if health.Waiting != "" {
 					n.State, n.Note, n.presumed = Unready, health.Waiting, false
 				}

@@ -93,6 +93,7 @@ type NodeStatus struct {
 	NewestFormat format.Version              `json:"-"`
 
 	certificateDue time.Time
+	exposedKey     string
 
 	nameless bool // DNS says that its name does not exist.
 	presumed bool // It is Unready only because the leader is new.

@@ -108,12 +108,13 @@ func Detector(s *Status) Verdict {
 			causes = append(causes, Cause{check.code, check.level, text, nextStep(check.code, s)})
 		}
 	}
+	noticed := append(notices(s), exposedKeys(s)...)
 	if len(causes) == 0 && s.Erasure.CodedBytes > 0 {
-		return Verdict{Healthy, "Every range is served, and every extent has three copies or all its fragments, each in a rack of its own.", causes, notices(s)}
+		return Verdict{Healthy, "Every range is served, and every extent has three copies or all its fragments, each in a rack of its own.", causes, noticed}
 	} else if len(causes) == 0 {
-		return Verdict{Healthy, "Every range is served, and every extent has three copies in three racks.", causes, notices(s)}
+		return Verdict{Healthy, "Every range is served, and every extent has three copies in three racks.", causes, noticed}
 	}
-	return Verdict{causes[0].Level, causes[0].Text, causes, notices(s)}
+	return Verdict{causes[0].Level, causes[0].Text, causes, noticed}
 }
 
 // Leaderless is the verdict when there is no status to judge, for the given reason.

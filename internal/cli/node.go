@@ -52,8 +52,9 @@ func nodeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's "+local.ConfigFile)
+	cmd.Flags().StringVar(&overrides.WorkDir, "work-dir", "", "where to keep all that the node would write in the configuration's folder")
 	cmd.Flags().StringVar(&overrides.DataDir, "data-dir", "", "where to keep data, in place of the configuration's data_dir")
-	cmd.Flags().StringVar(&overrides.StateDir, "state-dir", "", "likewise for state_dir, which also takes a relative data_dir out of the folder")
+	cmd.Flags().StringVar(&overrides.StateDir, "state-dir", "", "likewise for state_dir")
 	cmd.Flags().StringVar(&overrides.ID, "id", "", "likewise for id")
 	cmd.Flags().StringVar(&overrides.Rack, "rack", "", "likewise for rack")
 	cmd.Flags().StringVar(&overrides.Host, "host", "", "likewise for network.host")
@@ -104,5 +105,5 @@ func reportNewNode(cmd *cobra.Command, n admin.Node, site local.Site) error {
 const foldersDir = "/etc/strake"
 
 func startCommand(id string) string {
-	return fmt.Sprintf("strake node --config %s/%s/%s --state-dir /var/lib/strake/%[2]s", foldersDir, id, local.ConfigFile)
+	return fmt.Sprintf("strake node --config %s/%s/%s --work-dir /var/lib/strake/%[2]s", foldersDir, id, local.ConfigFile)
 }

@@ -81,6 +81,7 @@ func (p *process) addAdmin() error {
 func (p *process) health() admin.Health {
 	health := admin.Health{ID: p.self.ID, Rack: p.self.Rack, Roles: p.config.Roles, Version: Version(), NewestFormat: format.Newest, SharedWith080: format.V8, SharedWith090: format.V9, State: p.monitor.Own()}
 	health.Strained = p.monitor.TurnsClientsAway()
+	health.ExposedKey, _ = p.exposedKey.Load().(string)
 	scheme := "http"
 	if p.credentials != nil {
 		expiry, due := p.credentials.expiry()

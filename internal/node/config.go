@@ -42,9 +42,8 @@ type Config struct {
 	// Any of `frontend`, `partition`, `extent` and `coordinator`. It is required.
 	Roles []admin.Role `toml:"roles" comment:"Any of frontend, partition, extent and coordinator."`
 
-	// All that the node stores, unless it has other disks. It is relative to `state_dir`, if that is set. `--data-dir` overrides it. It is
-	// required.
-	DataDir string `toml:"data_dir" comment:"Paths are relative to this file. With --state-dir, those that the node writes are relative to that."`
+	// All that the node stores, unless it has other disks. `--data-dir` overrides it. It is required.
+	DataDir string `toml:"data_dir" comment:"Paths are relative to this file. With --work-dir, those that the node writes are relative to that."`
 	// Where the node keeps the little that must outlast its disks, and its renewed certificates. `--state-dir` overrides it. The default is
 	// this file's folder or, if that is read-only, `state` in `data_dir`.
 	StateDir string `toml:"state_dir,omitempty"`
@@ -79,8 +78,7 @@ type Config struct {
 	FaultFile string `toml:"fault_file,omitempty" comment:"For tests only: the node's network, disk and clock misbehave as this file says."`
 
 	// Where a coordinator gets [the master key](../operations/encryption.md), as `'file:PATH'` or `'command:PROGRAM ARGUMENT...'`. A new cluster
-	// is encrypted only if this is set. A file inside `data_dir` or one of the disks is refused. The default is the file `master.key`, if
-	// the cluster needs a key.
+	// is encrypted only if this is set. The default is the file `master.key`, if the cluster needs a key.
 	MasterKey secret.Source `toml:"master_key,omitempty" comment:"Either file:PATH or command:PROGRAM. Keep the key off the disk of data_dir."`
 
 	// The credential for the admin port. The default is none, which needs a loopback `network.listen`.

@@ -29,7 +29,7 @@ func (p *process) addCoordinator() error {
 	if !p.config.Has(admin.Coordinator) {
 		return nil
 	}
-	masterKeys, err := p.config.openMasterKeys(!p.lacksDataDir(), p.log)
+	masterKeys, err := p.config.openMasterKeys(!p.lacksDataDir(), p.noteExposedKey)
 	if err != nil {
 		return err
 	}

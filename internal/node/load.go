@@ -15,7 +15,11 @@ import (
 const fallbackStateDir = "state"
 
 // Overrides take the place of settings, unless they are empty. With them, many nodes can share one file.
-type Overrides struct{ ID, Rack, Host, DataDir, StateDir string }
+type Overrides struct {
+	ID, Rack, Host, DataDir, StateDir string
+
+	WorkDir string // It takes the folder's place for all that the node writes, so that the folder's secrets can lie on another disk.
+}
 
 // LoadConfig reads and checks a node.toml, makes its paths absolute, and fetches its secrets.
 func LoadConfig(path string) (*Config, error) { return Overrides{}.Load(path) }
@@ -35,15 +39,20 @@ func (o Overrides) Load(path string) (*Config, error) {
 	if c.path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
+	if o.WorkDir != "" {
+		if o.WorkDir, err = filepath.Abs(o.WorkDir); err != nil {
+			return nil, err
+		}
+	}
 	c.overrides = o
-	paths := []*string{&c.StateDir, &c.FaultFile}
+	paths := []*string{&c.FaultFile}
 	if t := c.TLS; t != nil {
 		paths = append(paths, &t.CAFile, &t.CertFile, &t.KeyFile, &t.HTTPSCertFile, &t.HTTPSKeyFile, &t.ShortLivedCertFile, &t.IssuerFile)
 	}
 	resolve(c.folder(), paths...)
-	resolve(cmp.Or(o.StateDir, c.StateDir, c.folder()), &c.DataDir) // A state directory takes the data away from the folder's secrets.
+	resolve(cmp.Or(o.WorkDir, c.folder()), &c.DataDir, &c.StateDir)
 	c.DataDir = cmp.Or(o.DataDir, c.DataDir)
-	c.StateDir = cmp.Or(o.StateDir, c.StateDir, c.defaultStateDir())
+	c.StateDir = cmp.Or(o.StateDir, c.StateDir, o.WorkDir, c.defaultStateDir())
 	resolve(c.StateDir, &c.PIDFile)
 	if c.AccessLog != nil {
 		resolve(c.StateDir, &c.AccessLog.File)

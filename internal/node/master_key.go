@@ -2,8 +2,6 @@ package node
 
 import (
 	"cmp"
-	"fmt"
-	"log/slog"
 	"net"
 	"path/filepath"
 	"slices"
@@ -18,31 +16,34 @@ const MasterKeyFile = "master.key"
 
 // openMasterKeys fails if the configuration names a master key that cannot be had. A cluster that was not
 // encrypted from its start needs no such line, so that encryption can be turned on without a restart.
-// No fetch ever takes a key from a file that lies among the node's data.
-func (c *Config) openMasterKeys(dataDirAnswers bool, log *slog.Logger) (*keyring.Masters, error) {
+// Each fetch tells noteExposed the key's file if that is on a disk of the node's data, and otherwise "".
+func (c *Config) openMasterKeys(dataDirAnswers bool, noteExposed func(path string)) (*keyring.Masters, error) {
 	source := cmp.Or(c.MasterKey, secret.File(filepath.Join(c.folder(), MasterKeyFile)))
 	path, isFile := source.Path(c.folder())
-	dataDirs := c.dataDirNames(dataDirAnswers)
+	dataDirs, dataVolume := c.dataDirNames(dataDirAnswers), uint64(0)
+	if dataDirAnswers && !net.ParseIP(c.Network.Listen).IsLoopback() { // A cluster on loopback has everything on one machine.
+		dataVolume = disk.Volume(c.DataDir)
+	}
 	masters := &keyring.Masters{Name: string(source), Fetch: func() (string, error) {
 		text, err := source.Fetch(c.folder())
-		if err != nil || !isFile {
-			return text, err
+		exposed := ""
+		if err == nil && isFile && (dataVolume != 0 && disk.Volume(path) == dataVolume || liesInAny(dataDirs, disk.Resolve(path))) {
+			exposed = path
 		}
-		if dir, inside := enclosing(dataDirs, disk.Resolve(path)); inside {
-			return "", fmt.Errorf("%s lies inside the data directory %s, so whoever has the data would have its key; move the key, and name its place in master_key", path, dir)
-		}
-		return text, nil
+		noteExposed(exposed)
+		return text, err
 	}}
-	isOnOneMachine := net.ParseIP(c.Network.Listen).IsLoopback()
-	if isFile && dataDirAnswers && !isOnOneMachine && exists(path) && disk.Volume(path) == disk.Volume(c.DataDir) {
-		log.Warn("the master key is on the file system of the data, so encryption does not protect this disk; keep the two on different disks, or fetch the key with a command",
-			"master_key", path, "data_dir", c.DataDir)
-	}
 	if c.MasterKey == "" {
 		return masters, nil
 	}
 	_, err := masters.Reload()
 	return masters, err
+}
+
+func (p *process) noteExposedKey(path string) {
+	if before, _ := p.exposedKey.Swap(path).(string); path != "" && path != before {
+		p.log.Warn("the master key is on the disk of the data, so encryption does not protect that disk; see master-key-exposed in the runbook", "master_key", path)
+	}
 }
 
 // dataDirNames lists the absolute paths of all that holds the node's data. It follows links only to a data directory that answers, since any other disk may hang.
@@ -54,14 +55,9 @@ func (c *Config) dataDirNames(dataDirAnswers bool) []string {
 	return append(c.listedDirs(dataDir), dataDir)
 }
 
-// enclosing returns one of dirs in which path lies.
-func enclosing(dirs []string, path string) (dir string, found bool) {
-	i := slices.IndexFunc(dirs, func(dir string) bool {
+func liesInAny(dirs []string, path string) bool {
+	return slices.ContainsFunc(dirs, func(dir string) bool {
 		rest, err := filepath.Rel(dir, path)
 		return err == nil && filepath.IsLocal(rest)
 	})
-	if i < 0 {
-		return "", false
-	}
-	return dirs[i], true
 }

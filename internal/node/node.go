@@ -68,6 +68,7 @@ type process struct {
 
 	membershipChanged wait.Signal
 	stopping          atomic.Bool
+	exposedKey        atomic.Value // As in admin.Health.
 }
 
 // part is something that runs for as long as the process does.

@@ -565,6 +565,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [old-worker-policies](old-worker-policies.md) | A restore through a node of an earlier release revived a revoked signature. | fixed |
 | [restore-needs-new-owner](restore-needs-new-owner.md) | A restore failed during an upgrade from 38e9842. | fixed |
 | [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | fixed |
+| [state-dir-hides-data](state-dir-hides-data.md) | After an upgrade, a node with a `state_dir` did not find its data. No release had this. | fixed |
 
 ## Tests and checkers
 

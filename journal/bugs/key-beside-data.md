@@ -11,12 +11,12 @@ A folder was both what the operator gives a node and what the node writes. `--st
 
 ## Fix
 
-A relative `data_dir` starts from `state_dir`, so one flag takes all that a node writes out of its folder. The unit and the printed commands put the folder in `/etc/strake`, and the rest in `/var/lib/strake`. A node that has its `node.toml` in the old place goes on using it, so an upgrade moves no key.
-Every fetch of the master key refuses a file inside `data_dir` or a listed disk. [The options](../encryption.md#where-the-key-lies) say why a file elsewhere on that file system gets only a warning.
+`--work-dir` takes all that a node writes out of its folder. The unit and the printed commands put the folder in `/etc/strake`, and the rest in `/var/lib/strake`. A node that has its `node.toml` in the old place goes on using it, so an upgrade moves no key.
+`strake status` names a key that is on a disk of the data. [The options](../encryption.md#where-the-key-lies) say why that is not refused, and [a first form of this fix](state-dir-hides-data.md) broke upgrades.
 
 ## Tests
 
-`TestAMasterKeyAmongTheDataIsRefused` and `TestTheUnitKeepsTheFolderAndTheDataApart`, in `internal/node`. `make test-kubernetes` searches every volume for the master keys.
+`TestAMasterKeyAmongTheDataIsReported` and `TestTheUnitKeepsTheFolderAndTheDataApart`, in `internal/node`. `make test-kubernetes` searches every volume for the master keys.
 
 ## What is left
 

@@ -131,6 +131,18 @@ func TestAWrongOrMissingMasterKeyIsNamedAndHarmsNothing(t *testing.T) {
 	c.AwaitVerified()
 }
 
+func TestTheStatusNamesAMasterKeyOnADataDisk(t *testing.T) {
+	t.Parallel()
+	key := filepath.Join(t.TempDir(), "key")
+	must.Succeed(t, os.WriteFile(key, []byte(keyring.NewMasterText()), 0o600))
+	c := cluster.Init(t, []string{"a", "b", "c"}, "--master-key", "file:"+key)
+	c.EditConfig("c1", "file:"+key, "command:cat "+key)
+	c.StartNodes(c.IDs("")...)
+	c.AwaitStatus("a notice", func(s *admin.Status) bool {
+		return s.Verdict.Level == admin.Healthy && strings.Contains(fmt.Sprint(s.Verdict.Notices), fmt.Sprintf("in %s on c2 and %[1]s on c3.", key))
+	})
+}
+
 func TestTheMasterKeyIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := start(t, "a", "b", "c")
