@@ -104,8 +104,12 @@ func describeBackup(p *backup.Progress) func(context.Context) string {
 func createBackupCommand() *cobra.Command {
 	var flags archiveFlags
 	cmd := flags.add(&cobra.Command{Use: "create --to PLACE", Short: "Back the cluster up while it serves, copying only what is new", Args: cobra.NoArgs}, "to")
+	inTheClear := cmd.Flags().Bool("no-encryption", false, "begin a new place with no key, though the cluster is encrypted")
+	cmd.MarkFlagsMutuallyExclusive("key-file", "no-encryption")
 	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		a, err := flags.open(cmd.Context(), backup.OpenOrCreate)
+		a, err := flags.open(cmd.Context(), func(ctx context.Context, p place.Place, secret []byte) (*backup.Archive, error) {
+			return openForBackup(ctx, client, p, secret, *inTheClear)
+		})
 		if err != nil {
 			return err
 		}

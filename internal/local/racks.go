@@ -39,6 +39,11 @@ func placementsOf(cluster *admin.Cluster, except string) (placements []placement
 	return placements
 }
 
+// IsOnLoopback reports whether a cluster can only be on one machine, as one for development or for a test is.
+func IsOnLoopback(cluster *admin.Cluster) bool {
+	return !slices.ContainsFunc(placementsOf(cluster, ""), func(p placement) bool { return machineOf(p.host) != loopback })
+}
+
 // Warnings describes each machine that the cluster takes for several racks. That is
 // allowed on loopback, since tests need it, but the promises then do not hold.
 func Warnings(cluster *admin.Cluster) (warnings []string) {

@@ -434,6 +434,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [refused-renewal-erases-keys](refused-renewal-erases-keys.md) | A rebuild that was refused overwrote the keys in `cluster.json`. | fixed |
 | [lost-bytes-refuse-upload](lost-bytes-refuse-upload.md) | An upload in blocks could not replace a restored blob that had lost bytes. | fixed |
 | [restore-pays-for-each-name](restore-pays-for-each-name.md) | A restore read its backup again, and made a durable write, for each table and container. | fixed |
+| [plain-backups](plain-backups.md) | An encrypted cluster's backups were in the clear by default. | fixed |
 
 ## A second site
 
