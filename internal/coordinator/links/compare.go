@@ -97,12 +97,22 @@ type link struct {
 // isBad compares the link with another coordinator's to the same target, as that was up to age rounds
 // ago. The link must have been late by then, or the target may have failed for both since.
 func (l link) isBad(other link, age int, limit time.Duration) bool {
-	if len(l.Millis) < max(lateRounds, age+1) || len(other.Millis) < lateRounds {
+	if len(l.Millis) < max(lateRounds, age+1) || len(other.Millis) < lateRounds || other.isSilent() {
 		return false
 	}
 	limit = max(limit, outlierFactor*millis(slices.Max(other.Millis)))
 	sorted := slices.Sorted(slices.Values(l.Millis))
 	return l.latest() > limit && millis(sorted[len(sorted)-lateRounds]) > limit && millis(slices.Max(l.Millis[:len(l.Millis)-age])) > limit
+}
+
+// isSilent reports whether none of the probes has had an answer. Its times then say only how long it has been watched.
+func (l link) isSilent() bool {
+	for i, took := range l.Millis {
+		if millis(took)%roundInterval != 0 || took == 0 || i > 0 && millis(took) != millis(l.Millis[i-1])+roundInterval {
+			return false
+		}
+	}
+	return true
 }
 
 func (l link) latest() time.Duration { return millis(l.Millis[len(l.Millis)-1]) }

@@ -240,6 +240,21 @@ func TestOtherTroubleLeavesTheLeadAlone(t *testing.T) {
 	}
 }
 
+// Such a coordinator has seen only a moment of the node's silence.
+func TestACoordinatorThatRestartsWhileANodeIsDownLeavesTheLeadAlone(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.network.Isolate("n2")
+		w.pass(30 * time.Second)
+		restarted := w.monitors["c3"]
+		restarted.mu.Lock()
+		restarted.targets = nil
+		restarted.mu.Unlock()
+		if w.pass(30 * time.Second); w.changes > 0 {
+			t.Errorf("the lead has passed %d times", w.changes)
+		}
+	})
+}
+
 func TestTroubleThatFollowsTheLeadIsSoonBorne(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.network.SetLatency(func(from, _ string) time.Duration {
