@@ -66,6 +66,8 @@ them, or use strake coordinator rebuild. To give it up and begin again, run stra
 	var options admin.FoundOptions
 	cmd.Flags().StringSliceVar(&options.Without, "without", nil, "go on without these `NODES`, which have never run")
 	cmd.Flags().DurationVar(&options.Wait, "wait", time.Minute, "how long to wait for nodes that are still starting")
+	finalize := cmd.Flags().Bool("finalize", false, "give a cluster that this founds the newest format, though its nodes' files name an earlier one")
+	cmd.MarkFlagsMutuallyExclusive("finalize", "without")
 	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		options.Record = local.FoundingRecord(client.Cluster)
 		changed, err := client.Found(cmd.Context(), options)
@@ -75,6 +77,11 @@ them, or use strake coordinator rebuild. To give it up and begin again, run stra
 		outcome := "The cluster had been founded already, and nothing was changed."
 		if changed {
 			outcome = "The cluster has been founded."
+		}
+		if changed && *finalize {
+			if err := finalizeOnceUp(cmd, client, options.Wait); err != nil {
+				return fmt.Errorf("the cluster has been founded, but still needs strake upgrade finalize: %w", err)
+			}
 		}
 		return report(cmd, map[string]bool{"founded": true, "changed": changed}, "%s strake status --wait 5m returns when every node is up.", outcome)
 	})

@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/format"
 	"strake/internal/local"
 	"strake/internal/migrate"
+	"strake/internal/wait"
 )
 
 func upgradeCommand() *cobra.Command {
@@ -52,17 +55,33 @@ func showUpgrade(cmd *cobra.Command, client *admin.Client, _ []string) error {
 }
 
 func finalizeUpgrade(cmd *cobra.Command, client *admin.Client, _ []string) error {
-	format, err := client.Finalize(cmd.Context())
-	if err != nil {
-		return err
-	}
-	err = local.Update(client.Cluster, func() error {
-		client.Cluster.Coordinators.Format = max(client.Cluster.Coordinators.Format, format)
-		return nil
-	})
+	format, err := finalizeAndRecord(cmd.Context(), client)
 	if err != nil {
 		return err
 	}
 	recordOwnKeys(cmd, client) // Under 0.8.0 an edit of the nodes' files replaced a key, and left the description as it was.
 	return report(cmd, map[string]any{"format": format}, "The cluster has format %d, and a build that does not know it will refuse to run.", format)
+}
+
+func finalizeAndRecord(ctx context.Context, client *admin.Client) (format.Version, error) {
+	raised, err := client.Finalize(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return raised, local.Update(client.Cluster, func() error {
+		client.Cluster.Coordinators.Format = max(client.Cluster.Coordinators.Format, raised)
+		return nil
+	})
+}
+
+// finalizeOnceUp is for a cluster that has just been founded, whose nodes are still joining.
+func finalizeOnceUp(cmd *cobra.Command, client *admin.Client, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+	defer cancel()
+	for {
+		_, err := finalizeAndRecord(ctx, client)
+		if err == nil || wait.Sleep(ctx, time.Second/4) != nil {
+			return err
+		}
+	}
 }

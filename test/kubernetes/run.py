@@ -116,10 +116,13 @@ class Clients:
 
 step("installing")
 run("helm", "template", "strake", DEPLOY + "/helm/strake", "--set", "monitoring.podMonitor=true", "--set-file", f"monitoring.alerts={DEPLOY}/alerts.yml")
+zones = "racks=" + json.dumps([{"name": zone, "replicas": 1} for zone in "123"])
+run("kubectl", "create", "--dry-run=server", "-f", "-", input=run("helm", "template", "zoned", DEPLOY + "/helm/strake", "--set-json", zones))
 publish_secrets("create", "--new")
 run("kubectl", "create", "secret", "generic", "depots", "--from-literal=key1=" + KEY)  # The first account's key has that name too.
 helm("--wait", "--wait-for-jobs")
 strake("status", "--wait", "2m")
+assert "can_finalize_to" not in strake("upgrade", "status"), "a new cluster lacks the newest format"
 assert not any(KEY in open(path).read() for path in glob.glob(f"{WORK}/volumes/*/cluster.json")), "the first account is described with the key of another"
 clients = Clients()
 
@@ -127,8 +130,11 @@ step(f"changing the configuration, and evicting each storage pod, while DNS lags
 world.dns_lag, old = DNS_LAG, world.running("strake-coordinator")
 VALUES["coordinators"] = {"resources": {"requests": {"cpu": "2"}}}
 helm("--wait", "--wait-for-jobs")
-run("kubectl", "rollout", "status", "statefulset/strake-coordinator")
-assert all(pod.deleted.is_set() for pod in old)
+time.sleep(5)
+assert not any(pod.deleted.is_set() for pod in old), "the upgrade has stopped a coordinator"
+for pod in old:
+    run("kubectl", "delete", "pod", pod.name)
+    strake("status", "--wait", "2m")
 clients.check()
 for pod in world.running("strake-r"):
     eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod.name}}

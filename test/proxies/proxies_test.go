@@ -22,6 +22,7 @@ import (
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
 	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 
 	"strake/internal/admin"
@@ -55,7 +56,7 @@ func startProxy(t *testing.T, c *cluster.Cluster, program string, frontends [3][
 	}
 	args := []string{"-f", adapted("haproxy.cfg")}
 	if program == "nginx" {
-		main := "daemon off; master_process off; pid pid; events {} http { access_log off; include " + adapted("nginx.conf") + ";"
+		main := "daemon off; master_process off; pid pid; events {} http { access_log off; gzip on; gzip_types *; charset koi8-r; ssi on; include " + adapted("nginx.conf") + ";"
 		for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 			main += kind + "_temp_path " + kind + ";"
 		}
@@ -113,6 +114,12 @@ func TestClientsWorkThroughTheProxies(t *testing.T) {
 			if !bytes.Equal(must.Get(io.ReadAll(download.Body)), content) || len(download.Metadata) != len(metadata) || *must.Get(blob.GetProperties(ctx, nil)).ContentLength != 20<<20 {
 				t.Errorf("%q has changed on its way, and has %d of its metadata", name, len(download.Metadata))
 			}
+		}
+		page, text := clients.Blobs.ServiceClient().NewContainerClient("scans").NewBlockBlobClient("page"), strings.Repeat(`<!--# echo var="uri" -->`, 100)
+		stored := must.Get(page.Upload(ctx, streaming.NopCloser(strings.NewReader(text)), &blockblob.UploadOptions{HTTPHeaders: &blob.HTTPHeaders{BlobContentType: new("text/html")}}))
+		read := must.Get(page.DownloadStream(ctx, nil))
+		if got := string(must.Get(io.ReadAll(read.Body))); got != text || read.ETag == nil || *read.ETag != *stored.ETag || *read.ContentType != "text/html" {
+			t.Errorf("a page has changed on its way, to %.50q with the headers %+v", got, read.DownloadResponse)
 		}
 		must.Get(clients.Tables.CreateTable(ctx, "parcels", nil))
 		table, row := clients.Tables.NewClient("parcels"), []byte(`{"PartitionKey":"a b","RowKey":"it's 5%"}`)

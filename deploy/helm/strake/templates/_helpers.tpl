@@ -1,6 +1,6 @@
 {{- define "strake.labels" -}}
 app.kubernetes.io/name: strake
-app.kubernetes.io/instance: {{ .Release.Name }}
+app.kubernetes.io/instance: {{ quote .Release.Name }}
 {{- end }}
 
 {{/* The labels of one component. The argument is a list of the root and the component's name. */}}
@@ -56,7 +56,7 @@ name: config
 projected:
   defaultMode: 288  # Its owner and its group may read it.
   sources:
-    - configMap: {name: {{ $root.Release.Name }}}
+    - configMap: {name: {{ quote $root.Release.Name }}}
     - secret: {name: {{ $root.Release.Name }}-nodes}
     {{- if eq (last .) "coordinator" }}
     - secret: {name: {{ $root.Release.Name }}-coordinators}
@@ -77,7 +77,7 @@ projected:
     {{- range compact .Values.apply.secrets }}
     - secret: {name: {{ quote . }}}
     {{- end }}
-    - configMap: {name: {{ .Release.Name }}, items: [{key: apply.toml, path: apply.toml}]}
+    - configMap: {name: {{ quote .Release.Name }}, items: [{key: apply.toml, path: apply.toml}]}
 {{- end }}
 
 {{/* What a node's container has besides. The argument is a list of the root, its configuration and its rack. */}}
@@ -103,7 +103,7 @@ livenessProbe:
 accessModes: [ReadWriteOnce]
 resources: {requests: {storage: {{ .size }}}}
 {{- with .storageClassName }}
-storageClassName: {{ . }}
+storageClassName: {{ quote . }}
 {{- end }}
 {{- end }}
 
@@ -159,7 +159,7 @@ https_key_file = 'tls.key'
 
 [coordinators]
 version = 1
-format = 9  # A higher one here would finalize every upgrade by itself.
+format = 9  # A higher one here would finalize every upgrade by itself. The job raises a cluster that it founds.
 {{- range until (int $root.Values.coordinators.replicas) }}
 {{- $pod := printf "%s-coordinator-%d" $root.Release.Name . }}
 

@@ -11,7 +11,7 @@
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{ include "strake.labels" . | nindent 4 }}
 data:
   storage.toml: | {{ include "strake.toml" (list . "storage") | nindent 4 }}

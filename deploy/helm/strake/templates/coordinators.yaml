@@ -1,4 +1,4 @@
-# They are one StatefulSet, so that an update restarts them one at a time. Each counts as a rack of its own.
+# Each coordinator counts as a rack of its own.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -10,20 +10,21 @@ spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ .Values.coordinators.replicas }}
   podManagementPolicy: Parallel  # None is ready before a majority runs.
+  updateStrategy: {type: OnDelete}  # Kubernetes would stop one though another is down.
   selector:
     matchLabels: {{ include "strake.component" (list . "coordinator") | nindent 6 }}
   template:
     metadata:
       labels: {{ include "strake.component" (list . "coordinator") | nindent 8 }}
       annotations:
-        strake/configuration: {{ include "strake.toml" (list . "coordinator") | sha256sum }}
+        strake/configuration: {{ include "strake.toml" (list . "coordinator") | sha256sum | quote }}
     spec: {{ include "strake.pod" . | nindent 6 }}
       nodeSelector: {{ toJson .Values.coordinators.nodeSelector }}
       tolerations: {{ toJson .Values.coordinators.tolerations }}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: {{ .Values.topologyKey }}
+            - topologyKey: {{ quote .Values.topologyKey }}
               labelSelector:
                 matchLabels: {{ include "strake.component" (list . "coordinator") | nindent 18 }}
       containers:

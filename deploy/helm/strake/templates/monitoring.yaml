@@ -3,7 +3,7 @@
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{ include "strake.labels" . | fromYaml | merge (deepCopy .Values.monitoring.labels) | toJson }}
 spec:
   selector:
@@ -22,7 +22,7 @@ spec:
 apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule
 metadata:
-  name: {{ $.Release.Name }}
+  name: {{ quote $.Release.Name }}
   labels: {{ include "strake.labels" $ | fromYaml | merge (deepCopy $.Values.monitoring.labels) | toJson }}
 spec: {{ fromYaml . | toJson }}
 {{- end }}

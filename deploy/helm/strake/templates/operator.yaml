@@ -24,7 +24,7 @@ spec:
       containers:
         - name: strake {{ include "strake.container" . | nindent 10 }}
             {{- range $name, $_ := .Values.operator.volumes }}
-            - {name: {{ $name }}, mountPath: /mnt/{{ $name }}}
+            - {name: {{ quote $name }}, mountPath: /mnt/{{ $name }}}
             {{- end }}
           args: [kubernetes, describe, /etc/strake/pods, --dir, /data, --stay]
           resources: {{ toJson .Values.operator.resources }}
@@ -60,7 +60,7 @@ spec:
       containers:
       {{- end }}
         - name: found {{ include "strake.container" . | nindent 10 }}
-          args: [coordinator, found, --dir, /data, --wait, 10m]
+          args: [coordinator, found, --finalize, --dir, /data, --wait, 10m]
       {{- if .Values.apply.file }}
       containers:
         - name: apply {{ include "strake.container" . | nindent 10 }}

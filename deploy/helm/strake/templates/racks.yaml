@@ -13,21 +13,21 @@ spec:
   updateStrategy: {type: OnDelete}  # Kubernetes would restart a pod in every rack at once.
   selector:
     matchLabels: {{ include "strake.component" (list $ "storage") | nindent 6 }}
-      strake/set: {{ .name }}
+      strake/set: {{ quote .name }}
   template:
     metadata:
       labels: {{ include "strake.component" (list $ "storage") | nindent 8 }}
-        strake/set: {{ .name }}
-        strake/rack: {{ $rack }}
+        strake/set: {{ quote .name }}
+        strake/rack: {{ quote $rack }}
       annotations:
-        strake/configuration: {{ include "strake.toml" (list $ "storage") | sha256sum }}
+        strake/configuration: {{ include "strake.toml" (list $ "storage") | sha256sum | quote }}
     spec: {{ include "strake.pod" $ | nindent 6 }}
       nodeSelector: {{ .nodeSelector | default dict | toJson }}
       tolerations: {{ toJson $.Values.storage.tolerations }}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: {{ $.Values.topologyKey }}
+            - topologyKey: {{ quote $.Values.topologyKey }}
               labelSelector:
                 matchLabels: {{ include "strake.component" (list $ "storage") | nindent 18 }}
                 matchExpressions: [{key: strake/rack, operator: NotIn, values: [{{ quote $rack }}]}]

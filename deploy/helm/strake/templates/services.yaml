@@ -13,7 +13,7 @@ spec:
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{ include "strake.labels" . | nindent 4 }}
   annotations: {{ toJson .Values.service.annotations }}
 spec:
