@@ -97,6 +97,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [written-off-disk](written-off-disk.md) | A rebuild that read only nodes which had been written off went back in time, and asked nothing. | fixed |
 | [outdated-leader-closes-ranges](outdated-leader-closes-ranges.md) | Coordinators that come back from old copies stop ranges that were serving. | fixed |
 | [rebuild-wants-removed-node](rebuild-wants-removed-node.md) | A rebuild asked for a removed node that had been a coordinator too. | fixed |
+| [restarted-coordinator-takes-lead](restarted-coordinator-takes-lead.md) | With one node down, each restart of a follower deposed the leader. | fixed |
 
 ## Clocks, pauses, timers and expiry
 
@@ -200,6 +201,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [long-commit-overwrites](long-commit-overwrites.md) | A large commit, copy or rename that had been given up on overwrote a much later write. | fixed |
 | [whole-read-gets-416](whole-read-gets-416.md) | A read with no range got 416. | fixed |
 | [short-block](short-block.md) | An uncommitted block that a restore by 0.8.0 had shortened commits short. | open |
+| [cpp-sdk-garbles-refusal](cpp-sdk-garbles-refusal.md) | A needless `100 Continue` made Microsoft's C++ SDK throw. | fixed |
+| [long-block-list-gets-413](long-block-list-gets-413.md) | A block list of over 8 MiB got 413, and not Azure's error. | fixed |
 
 ## Tables, queues and the catalog
 
@@ -554,6 +557,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [hung-label-looks-down](hung-label-looks-down.md) | `coordinator list` called a working coordinator down if its label hung. | fixed |
 | [dashboard-hides-and-misleads](dashboard-hides-and-misleads.md) | The dashboard led to no large idle container, and several of its figures were wrong. | fixed |
 | [up-after-kill](up-after-kill.md) | `strake up` could refuse to start just after its nodes were killed. | fixed |
+| [usage-invents-names](usage-invents-names.md) | `strake usage` listed containers that never existed. | fixed |
+| [nginx-weakens-etag](nginx-weakens-etag.md) | The supplied configuration changed ETags under a stock nginx. | fixed |
 
 ## Upgrades
 
@@ -567,6 +572,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [restore-needs-new-owner](restore-needs-new-owner.md) | A restore failed during an upgrade from 38e9842. | fixed |
 | [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | fixed |
 | [state-dir-hides-data](state-dir-hides-data.md) | After an upgrade, a node with a `state_dir` did not find its data. No release had this. | fixed |
+| [chart-roll-takes-majority](chart-roll-takes-majority.md) | An upgrade of the chart stopped a second coordinator of three. | fixed |
+| [chart-racks-named-by-number](chart-racks-named-by-number.md) | The chart refused racks that are named as Azure's zones. | fixed |
 
 ## Tests and checkers
 

@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -118,6 +120,8 @@ func testBlockLists(f *fixture) {
 		ids, want = append(ids, id(i)), append(want, blocks[i]...)
 	}
 	f.refused(errorOf(client.CommitBlockList(f.Context(), append(ids, id(1)), nil)), bloberror.BlockListTooLong)
+	tooLongToRead := slices.Repeat([]string{strings.Repeat("A", 84)}, 2*listed)
+	f.refused(errorOf(client.CommitBlockList(f.Context(), tooLongToRead, nil)), bloberror.BlockListTooLong)
 	f.ok(client.CommitBlockList(f.Context(), ids, nil))
 	list := must.Get(client.GetBlockList(f.Context(), blockblob.BlockListTypeAll, nil))
 	if len(list.CommittedBlocks) != listed || len(list.UncommittedBlocks) != 0 || *list.CommittedBlocks[0].Size != 9*mib {

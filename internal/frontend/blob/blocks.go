@@ -87,7 +87,9 @@ func (c *call) putBlockList() error {
 	c.parseImmutability()
 	attributes, k := c.in.attributes(blob.Headers{}), c.in.writeConditions()
 	document, sums, err := c.document(maxBlockListBytes)
-	if err != nil {
+	if rest.CodeOf(err) == "RequestBodyTooLarge" { // The most blocks fit, with the longest IDs.
+		return rest.Fail("BlockListTooLong", "")
+	} else if err != nil {
 		return err
 	}
 	choices, err := parseBlockList(document)

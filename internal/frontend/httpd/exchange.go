@@ -116,7 +116,7 @@ func (x *Exchange) receive() (err error) {
 		c.caller.loopHandle.Leave()
 	}
 	headRead := c.caller.loopHandle.Now()
-	if f.expectsContinue {
+	if f.expectsContinue && f.length != 0 { // Microsoft's C++ SDK misreads an answer that comes together with this one.
 		_ = c.SetWriteDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the write.
 		_, err = io.WriteString(c, interimAnswer)
 	}

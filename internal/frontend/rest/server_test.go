@@ -167,13 +167,17 @@ func TestBodiesKeepTheConnectionInStep(t *testing.T) {
 	if _, got := c.receive("PUT"); got != "abc" {
 		t.Errorf("after continue: %q", got)
 	}
+	c.send("PUT /acct/echo HTTP/1.1\r\nHost: h\r\nexpect: 100-continue\r\ncontent-length: 0\r\n\r\n")
+	if got, _ := c.receive("PUT"); got.StatusCode != http.StatusOK {
+		t.Fatalf("expect, with no body: %s", got.Status)
+	}
 	if got, _ := c.ask("PUT", "/acct/echo", "", strings.Repeat("x", 100_001)); got.StatusCode != http.StatusRequestEntityTooLarge {
 		t.Errorf("too large: %s", got.Status)
 	}
 	if got, _ := c.ask("PUT", "/acct/all-memory", "", ""); got.StatusCode != http.StatusOK {
 		t.Error("memory is still reserved")
 	}
-	if stats := c.server.Meter.Totals().Operations[0].Stats; stats.Requests != 14 || stats.Refused != 1 {
+	if stats := c.server.Meter.Totals().Operations[0].Stats; stats.Requests != 15 || stats.Refused != 1 {
 		t.Errorf("got %+v", stats)
 	}
 }

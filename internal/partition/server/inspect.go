@@ -96,7 +96,11 @@ func weighLargest(prefix string) func(*Range, context.Context) (partition.Weight
 			return nil, err
 		}
 		all, largest := r.Collector.ResourceWeights(), partition.Weights{}
-		err := r.weighRows(ctx, func(key []byte, bytes int64) { all[string(keys.Resource(key))] += bytes })
+		err := r.weighRows(ctx, func(key []byte, bytes int64) {
+			if resource := keys.Resource(key); len(resource) < len(key) { // A block's key may be cut short, even within the name.
+				all[string(resource)] += bytes
+			}
+		})
 		maps.DeleteFunc(all, func(resource string, _ int64) bool { return !strings.HasPrefix(resource, prefix) })
 		for _, resource := range all.Largest(partition.MaxLargest) {
 			largest[resource] = all[resource]
