@@ -75,8 +75,8 @@ func finalizeAndRecord(ctx context.Context, client *admin.Client) (format.Versio
 }
 
 // finalizeOnceUp is for a cluster that has just been founded, whose nodes are still joining.
-func finalizeOnceUp(cmd *cobra.Command, client *admin.Client, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+func finalizeOnceUp(cmd *cobra.Command, client *admin.Client, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 	defer cancel()
 	for {
 		_, err := finalizeAndRecord(ctx, client)
