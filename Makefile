@@ -94,16 +94,19 @@ mutations: ## Break each safety rule in turn, and show which checks notice.
 conformance: build ## Install and run other people's clients and test suites; SUITES picks some.
 	python3 test/conformance/run.py $(SUITES)
 
-# A release is named by the version in the source. It has an image if Podman or Docker is installed, unless ENGINE=none.
+# A release is named by the version in the source. It has an image if Podman or Docker is running, unless ENGINE=none.
 ARCHES  ?= $(shell go env GOHOSTARCH)
 VERSION := $(shell sed -n 's/^const version = "\(.*\)"$$/\1/p' internal/node/version.go)
-ENGINE  ?= $(if $(shell command -v podman),podman,$(if $(shell command -v docker),docker,none))
+ifneq ($(filter release%,$(MAKECMDGOALS)),)
+ENGINE  ?= $(shell for engine in podman docker; do $$engine info >/dev/null 2>&1 && { echo $$engine; exit; }; done; echo none)
+override ENGINE := $(ENGINE)
+endif
 ROOTS   ?= $(firstword $(wildcard /etc/ssl/certs/ca-certificates.crt /etc/pki/tls/certs/ca-bundle.crt /etc/ssl/cert.pem))
 NFPM    := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 release: ## Leave an archive, a Debian package, a container image and their checksums in dist/. ARCHES='amd64 arm64' builds for other machines too.
 	rm -rf dist
-	$(MAKE) $(addprefix release-,$(ARCHES))
+	$(MAKE) $(addprefix release-,$(ARCHES)) ENGINE=$(ENGINE)
 	test $(ENGINE) = none || $(ENGINE) tag localhost/strake:$(VERSION)-$(firstword $(ARCHES)) localhost/strake:latest
 	cd dist && rm -r linux_* && sha256sum strake* >SHA256SUMS
 

@@ -217,6 +217,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [loading-state](loading-state.md) | Restores and seeds keep their stored marks, and are asked in one way. State in minimum versions has typed registers. |
 | [upgrades](upgrades.md) | Nodes serve at two formats only, and raise earlier ones with the cluster stopped. One gate in each process says when the newest may be written. |
 | [one-live-format](one-live-format.md) | The lower layers no longer serve at formats 6 and 7; what looked like theirs and had to stay. |
+| [format-10](format-10.md) | A node serves at formats 8, 9 and 10, and no command raises a cluster to a format that it does not know. |
 | [deployment](deployment.md) | A node is ready once it has been called back, names are remembered, and the chart's pods share one certificate. |
 | [apply](apply.md) | `strake apply` plans a whole file before it acts, and never brings a replaced key back. |
 | [installing](installing.md) | What ran on which commit, of the chart, the packages, the conformance suites and commands during faults. |

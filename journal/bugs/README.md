@@ -574,6 +574,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [state-dir-hides-data](state-dir-hides-data.md) | After an upgrade, a node with a `state_dir` did not find its data. No release had this. | fixed |
 | [chart-roll-takes-majority](chart-roll-takes-majority.md) | An upgrade of the chart stopped a second coordinator of three. | fixed |
 | [chart-racks-named-by-number](chart-racks-named-by-number.md) | The chart refused racks that are named as Azure's zones. | fixed |
+| [state-of-format-9](state-of-format-9.md) | Changes after 0.9.0 took format 9 for unreleased. | fixed |
 
 ## Tests and checkers
 
@@ -582,3 +583,4 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [tests-need-root](tests-need-root.md) | `make test` failed without root. | fixed |
 | [blind-checker](blind-checker.md) | The checker of `strake chaos` passed histories that lost data. | fixed |
 | [checker-ignores-missing-items](checker-ignores-missing-items.md) | The checker of `strake chaos` passed reads from which an item had been cut. | fixed |
+| [stopped-engine-fails-release](stopped-engine-fails-release.md) | `make release` failed if a container engine was installed and stopped. | fixed |
