@@ -432,6 +432,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that was restored in parts brought back a deleted file after a step of the calendar. | fixed |
 | [lost-pages-fail-listing](lost-pages-fail-listing.md) | Get Page Ranges got 500 for a restored blob with lost pages. | fixed |
 | [renewed-key-restored](renewed-key-restored.md) | A restore brought back the keys that a renewal of access had ended. | fixed |
+| [stalled-renewal-drops-policy](stalled-renewal-drops-policy.md) | A paused renewal took away public access that had been set afterwards. | fixed |
 | [renewal-passes-slow-node](renewal-passes-slow-node.md) | A slow node of 0.8.0 was taken for one that was gone. | fixed |
 | [renewal-not-made](renewal-not-made.md) | A command said that access had been renewed, and the old keys worked. | fixed |
 | [refused-renewal-erases-keys](refused-renewal-erases-keys.md) | A rebuild that was refused overwrote the keys in `cluster.json`. | fixed |
@@ -511,6 +512,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [promotion-ends-rename](promotion-ends-rename.md) | A promotion of the secondary left a rename unfinished. | fixed |
 | [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | fixed |
 | [renewal-misses-secondary](renewal-misses-secondary.md) | A container stayed public at the secondary after its primary had renewed access. | fixed |
+| [renewal-misses-backlog](renewal-misses-backlog.md) | A change from before a renewal made a container public again at the secondary. | fixed |
+| [renewal-amid-failover](renewal-amid-failover.md) | A renewal amid an interrupted failover left a container public at the secondary. | fixed |
 | [sync-time-passes-write](sync-time-passes-write.md) | The Last Sync Time could pass a write that was dated before it, and still on its way. | fixed |
 | [sync-time-has-fractions](sync-time-has-fractions.md) | A blob that the secondary lacked could seem older than the Last Sync Time that a command gave. | fixed |
 | [shared-url-forgotten](shared-url-forgotten.md) | Removing one front-end made the other site forget the URL that they all share. | fixed |

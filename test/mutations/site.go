@@ -19,7 +19,7 @@ var siteMutations = []mutation{
 		one("object/site/apply.go", "i.Stamp() > a.latest", "false")},
 
 	{12, "a renewal of access does not reach the secondary's containers",
-		one("object/site/receive.go", "if update.Renewed {", "if false {")},
+		one("object/site/renewal.go", "if !u.Renewed {", "if true {")},
 
 	{11, "a write commits before the closed timestamp of a Last Sync Time",
 		one("partition/server/rangetime/clock.go", " || at < c.closed.load()", "")},

@@ -117,6 +117,7 @@ type record struct {
 	FormerKeys []fingerprint  `cbor:"FormerKeys,omitempty"` // They admit nobody, and configurations may still name them.
 
 	RenewedTerm uint32 `cbor:"RenewedTerm,omitempty"` // See Snapshot.IsRenewedIn. It too needs format 9.
+	HeardTerm   uint32 `cbor:"HeardTerm,omitempty"`   // A secondary has begun to follow a renewal of this term. If 0.9.0 drops it, that begins again.
 
 	// KeptAt is the least version at which it was last confirmed with no renewal. It serves only to report that, so an earlier release may drop it.
 	KeptAt uint64 `cbor:"KeptAt,omitempty"`

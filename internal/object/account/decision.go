@@ -221,5 +221,10 @@ func review(ctx context.Context, known *Snapshot, g Registry, d Decision, config
 		// A front-end that is starting answers once the rows know its file's keys. It would stop if it found an open account without them.
 		configured(ctx)
 	}
-	return errors.Join(g.CarryOut(ctx, d), reload())
+	closed := known.Closed(g.Configured)
+	err := errors.Join(g.CarryOut(ctx, d), reload())
+	if d.Choice == Keep && !known.Awaits(d, g.Configured) {
+		opener{g}.shutOutRenewals(ctx, closed...)
+	}
+	return err
 }

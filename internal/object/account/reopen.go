@@ -8,10 +8,7 @@ import (
 	"slices"
 
 	"strake/internal/format"
-	"strake/internal/object/catalog"
-	"strake/internal/object/queue"
 	"strake/internal/object/replication"
-	"strake/internal/partition"
 )
 
 // Choice is what an operator wants of access after a loss. The numbers are stored.
@@ -37,7 +34,10 @@ func (g Registry) Reopen(ctx context.Context, name string, choice Choice) error 
 	if err != nil {
 		return err
 	}
-	return opener{g}.reopen(ctx, name, choice, s.LeastVersion())
+	if err = (opener{g}).reopen(ctx, name, choice, s.LeastVersion()); err == nil && choice == Keep && s.IsClosed(name) {
+		opener{g}.shutOutRenewals(ctx, name)
+	}
+	return err
 }
 
 // opener has the steps that carry out a choice for one account.
@@ -61,15 +61,25 @@ var errAnotherLoss = errors.New("the cluster has accepted another loss meanwhile
 // no client under the account's own name until this has succeeded. IsPromoting must hold of its link at each step.
 func (g Registry) ConfirmForPromotion(ctx context.Context, name string, choice Choice, isPromoting func(replication.Link) error) error {
 	s, err := g.load(ctx)
-	if err != nil || choice != Renew && !s.IsClosed(name) {
+	if err != nil {
 		return err
 	}
-	return opener{g}.confirmAccess(ctx, name, choice, func(now Snapshot) error {
+	isDue := func(now Snapshot) error {
 		if now.LeastVersion() != s.LeastVersion() {
 			return errAnotherLoss
 		}
 		return isPromoting(now.LinkOf(name))
-	})
+	}
+	if choice == Keep && s.hasHeardOfRenewal(name, s.LinkOf(name).Site.Term-1) { // It may not have finished following that.
+		err = opener{g}.dropRules(ctx, name, isDue)
+	}
+	if err == nil && (choice == Renew || s.IsClosed(name)) {
+		err = opener{g}.confirmAccess(ctx, name, choice, isDue)
+	}
+	if err == nil && choice == Keep {
+		opener{g}.shutOutRenewals(ctx, name)
+	}
+	return err
 }
 
 // confirmAccess does not begin, and stores nothing in the accounts' rows, unless isDue succeeds. That may fail with errUnchanged.
@@ -96,55 +106,17 @@ func (g opener) confirmAccess(ctx context.Context, name string, choice Choice, i
 
 // renewAccess writes to every range of the account, so none can go back afterwards without another loss.
 func (g opener) renewAccess(ctx context.Context, name string, isDue func(Snapshot) error) error {
-	if err := g.dropRules(ctx, name); err != nil {
+	if err := g.dropRules(ctx, name, isDue); err != nil {
 		return err
 	}
 	return g.edit(ctx, name, func(s Snapshot, r *record) error {
 		r.Assignments, r.CopySources, r.Events = nil, nil, r.Events.withoutURLs()
 		r.followAgain()
-		if s.Format() >= format.V9 && r.Link.Replicates() && r.checkIsOwn() == nil {
+		if s.Format() >= format.V9 && r.Link.State().Sends() {
 			r.RenewedTerm = r.Link.Site.Term
 		}
 		r.Confirmed++ // This opens nothing, but lets a secondary store the change.
 		return cmp.Or(isDue(s), g.replaceKey(s, r, 0, nil), g.replaceKey(s, r, 1, nil), g.renewDelegationSecret(r))
-	})
-}
-
-// dropRules takes the public access and the stored policies, at this site only.
-func (g opener) dropRules(ctx context.Context, name string) error {
-	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
-		if err := catalog.New(service, g.Executor).DropAccess(ctx, name); err != nil {
-			return err
-		}
-	}
-	return queue.Client{Executor: g.Executor}.DropAccess(ctx, name)
-}
-
-// IsRenewedIn reports whether this site has carried out a renewal that the account's primary made in a term of their link.
-func (s Snapshot) IsRenewedIn(name string, term uint32) bool {
-	r, _ := s.find(name)
-	return term != 0 && r.RenewedTerm == term
-}
-
-// FollowRenewal is for a secondary whose primary has renewed access. The loss has ended the replication of rows for the rest
-// of that term, so the secondary drops its copies of the rules by itself, and once is enough. It can be repeated.
-func FollowRenewal(ctx context.Context, g Registry, name string, term uint32) error {
-	isDue := func(s Snapshot) bool {
-		siteRole := s.LinkOf(name).Site
-		return siteRole.Role == partition.Secondary && siteRole.Term == term && !s.IsRenewedIn(name, term)
-	}
-	if s, err := g.load(ctx); err != nil || !isDue(s) {
-		return err
-	}
-	if err := (opener{g}).dropRules(ctx, name); err != nil {
-		return err
-	}
-	return g.edit(ctx, name, func(s Snapshot, r *record) error {
-		if !isDue(s) {
-			return errUnchanged
-		}
-		r.RenewedTerm = term
-		return nil
 	})
 }
 

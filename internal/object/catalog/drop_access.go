@@ -1,9 +1,8 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
-
-	"golang.org/x/sync/errgroup"
 
 	"strake/internal/object/access"
 	"strake/internal/partition"
@@ -11,25 +10,21 @@ import (
 )
 
 // DropAccess takes the public access and the stored policies from all of an account's names, soft-deleted ones too. It changes only
-// this site, in any role, and is for an account that no client can change meanwhile. It can be repeated.
-func (c *Catalog) DropAccess(ctx context.Context, account string) error {
-	const pageSize, namesAtOnce = 1000, 16
+// this site, in any role. It can be repeated, and may fail with access.ErrOvertaken.
+func (c *Catalog) DropAccess(ctx context.Context, account string, permit access.Permit) error {
+	const pageSize = 1000
 	for from, more := "", true; more; more = from != "" {
 		entries, next, err := c.ListAll(ctx, account, "", from, pageSize)
 		if err != nil {
 			return err
 		}
-		var dropping errgroup.Group
-		dropping.SetLimit(namesAtOnce)
+		var granting []access.Seen
 		for _, e := range entries {
 			if e.Access.Grants() {
-				dropping.Go(func() error {
-					_, err := c.executor.Execute(ctx, dropAccess, partition.Request{Key: c.service.entryKey(account, e.rowName())})
-					return err
-				})
+				granting = append(granting, access.Seen{Key: c.service.entryKey(account, e.rowName()), SetAt: e.Modified})
 			}
 		}
-		if err := dropping.Wait(); err != nil {
+		if err := access.Drop(ctx, c.executor, dropAccess, permit, granting); err != nil {
 			return err
 		}
 		from = next
@@ -52,6 +47,9 @@ func runDropAccess(tx partition.Tx, request partition.Request) ([]byte, error) {
 	if err != nil || e.Deleting || !e.Access.Grants() {
 		return nil, err
 	}
+	if err := access.CheckUnchanged(request, e.Modified); err != nil {
+		return nil, err
+	}
 	e.Access = access.Rules{}
 	var row partition.Row
 	if e.Retained {
@@ -63,4 +61,14 @@ func runDropAccess(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Put(request.Key, row)
 	a.raiseVersion(tx, request.Key)
 	return nil, nil
+}
+
+// WithoutAccess returns the value of any row of a catalog's partition, less the access rules that it holds.
+func WithoutAccess(row, value []byte) ([]byte, error) {
+	if !bytes.HasPrefix(row, []byte(entryRows)) {
+		return value, nil
+	}
+	e, err := parseEntry(value)
+	e.Access = access.Rules{}
+	return e.append(nil), err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"strake/internal/base"
 	"strake/internal/object/access"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -76,6 +77,9 @@ func (c Client) Inspect(ctx context.Context, name Name) (Description, error) {
 	d := Description{Messages: int64(r.Uint()), Properties: readProperties(&r)}
 	if r.Len() > 0 {
 		d.Incarnation = r.Uint()
+	}
+	if r.Len() > 0 {
+		d.accessSetAt = base.Ticks(r.Int())
 	}
 	return d, r.Err()
 }

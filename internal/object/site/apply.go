@@ -84,9 +84,13 @@ func runApply(tx partition.Tx, request partition.Request) ([]byte, error) {
 			aheadStamps.Raise(tx, account, ahead)
 		}
 	}
+	dropsRules, err := isRenewed(tx, link, request)
+	if err != nil {
+		return nil, err
+	}
 	for spent := 0; len(items) > 0; {
 		chain := firstChain(items)
-		a := applier{tx: tx, term: term, link: link, latest: latest, boundary: chain[0].boundary(), rows: map[string]*partition.Row{}, spent: spent}
+		a := applier{tx: tx, term: term, link: link, latest: latest, dropsRules: dropsRules, boundary: chain[0].boundary(), rows: map[string]*partition.Row{}, spent: spent}
 		if stoppedAt, err := a.applyAll(chain); stoppedAt != nil || err != nil {
 			return stoppedAt, err
 		}
@@ -102,6 +106,8 @@ type applier struct {
 	link     string     // As linkName gives it.
 	latest   base.Ticks // No later stamp is applied.
 	boundary []byte
+
+	dropsRules bool // The primary has renewed access since it made these changes.
 
 	rows    map[string]*partition.Row // By name, as the replicas so far have left them. A deleted one is nil.
 	removed bool                      // They have deleted something.
@@ -245,7 +251,7 @@ func (a *applier) get(name []byte) (partition.Row, error) {
 	return row, err
 }
 
-func (a *applier) write(w partition.ReplicaWrite, row *partition.Row) error {
+func (a *applier) write(w partition.ReplicaWrite, row *partition.Row) (err error) {
 	switch treatment := treatmentOf(a.key(w.Row)); {
 	case treatment == ignored:
 	case treatment == raised:
@@ -254,6 +260,9 @@ func (a *applier) write(w partition.ReplicaWrite, row *partition.Row) error {
 		a.rows[string(w.Row)] = &partition.Row{Value: wire.AppendUint(nil, max(max(own.Uint(), a.tx.LeastVersion())+1, theirs.Uint()))}
 		return err
 	case w.Kind == partition.PutRow:
+		if a.dropsRules {
+			*row, err = withoutRules(a.key(w.Row), *row)
+		}
 		a.rows[string(w.Row)] = row
 	case w.Kind == partition.DeleteRow:
 		a.rows[string(w.Row)], a.removed = nil, true
@@ -265,7 +274,7 @@ func (a *applier) write(w partition.ReplicaWrite, row *partition.Row) error {
 		a.tx.Discard(keys.Interval{Start: a.key(w.Row), End: a.key(w.Value)})
 		a.discarded, a.removed = append(a.discarded, keys.Interval{Start: w.Row, End: w.Value}), true
 	}
-	return nil
+	return err
 }
 
 func (a *applier) store(last base.Ticks) {

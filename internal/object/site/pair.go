@@ -128,7 +128,9 @@ func (p Pair) copyAccount(ctx context.Context, to replication.Link) error {
 		}
 	}
 	from := accounts.LinkOf(p.Account)
-	return p.To.Accounts.Follow(ctx, shared, to.Site.Term, accounts.Version, from.Seeding || from.Site.Term < to.Site.Term)
+	update := accountUpdate{Account: shared, Version: accounts.Version, Seeding: from.Seeding || from.Site.Term < to.Site.Term}
+	update.Renewed = accounts.IsRenewedIn(p.Account, to.Site.Term)
+	return update.apply(ctx, p.To.Accounts, to.Site.Term)
 }
 
 func allChannels() []partition.Channel { return append(events.Channels(), partition.ReplicaChannel) }

@@ -91,7 +91,7 @@ func (v Receiver) takeItems(ctx context.Context, name string, link replication.L
 		return err
 	}
 	args := wire.AppendUint(wire.AppendUint(nil, uint64(term)), link.LeastVersion)
-	return v.apply(ctx, name, append(wire.AppendUint(args, link.Site.Version()), date...), items)
+	return v.apply(ctx, name, term, append(wire.AppendUint(args, link.Site.Version()), date...), items)
 }
 
 func (v Receiver) follow(ctx context.Context, name string, term uint32, content []byte) error {
@@ -100,13 +100,8 @@ func (v Receiver) follow(ctx context.Context, name string, term uint32, content 
 		return err
 	}
 	update.Account.Name = name
-	if err := v.Accounts.Follow(ctx, update.Account, term, update.Version, update.Seeding); err != nil {
+	if err := update.apply(ctx, v.Accounts, term); err != nil {
 		return err
-	}
-	if update.Renewed {
-		if err := account.FollowRenewal(ctx, v.Accounts, name, term); err != nil {
-			return err
-		}
 	}
 	if update.LastSync == 0 {
 		return nil
@@ -145,7 +140,7 @@ func (v Receiver) dropRemoved(ctx context.Context, name string, link replication
 	return err
 }
 
-func (v Receiver) apply(ctx context.Context, name string, args []byte, items []item) error {
+func (v Receiver) apply(ctx context.Context, name string, term uint32, args []byte, items []item) error {
 	const commandsAtOnce = 16
 	slices.SortStableFunc(items, func(a, b item) int { return bytes.Compare(a.Key, b.Key) })
 	starts := partition.Boundaries(v.Accounts.Executor, keys.Interval{Start: items[0].Key, End: items[len(items)-1].Key})
@@ -153,7 +148,7 @@ func (v Receiver) apply(ctx context.Context, name string, args []byte, items []i
 	applying.SetLimit(commandsAtOnce)
 	for left := items; len(left) > 0; {
 		share := firstShare(left, starts)
-		applying.Go(func() error { return v.applyShare(ctx, args, share) })
+		applying.Go(func() error { return v.applyShare(ctx, linkName(name, term), args, share) })
 		left = left[len(share):]
 	}
 	if err := applying.Wait(); err != nil {
@@ -188,9 +183,9 @@ func firstShare(items []item, starts [][]byte) []item {
 	return items[:taken]
 }
 
-func (v Receiver) applyShare(ctx context.Context, args []byte, items []item) error {
+func (v Receiver) applyShare(ctx context.Context, link string, args []byte, items []item) error {
 	for len(items) > 0 {
-		end, err := v.Accounts.Executor.Execute(ctx, applyCommand, partition.Request{Key: items[0].boundary(), Args: args, Body: appendItems(nil, items)})
+		end, err := applyMindingRenewal(ctx, v.Accounts.Executor, link, partition.Request{Key: items[0].boundary(), Args: args, Body: appendItems(nil, items)})
 		if rpc.CodeOf(err) == rpc.Invalid { // It will fail again, and the primary's status should say why.
 			return &partition.Refusal{Code: codeCannotApply, Detail: err.Error()}
 		} else if err != nil {
