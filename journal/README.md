@@ -213,6 +213,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [backups](backups.md) | A backup copies sealed extents as they are, a restore writes rows afresh, and pruning needs no lock. |
 | [second-site](second-site.md) | Rows are replicated through the outbox, roles are minimum versions, and a seed writes every row again. |
 | [last-sync-time](last-sync-time.md) | The Last Sync Time is defined by the writes' own timestamps, and each range closes it first. |
+| [one-record-of-losses](one-record-of-losses.md) | Every accepted loss raises the least version, and links, failovers and restores check that at the step that commits them. |
 | [import](import.md) | An import compares both sides on every pass, and a blob's own head says what it is a copy of. |
 | [loading-state](loading-state.md) | Restores and seeds keep their stored marks, and are asked in one way. State in minimum versions has typed registers. |
 | [upgrades](upgrades.md) | Nodes serve at two formats only, and raise earlier ones with the cluster stopped. One gate in each process says when the newest may be written. |

@@ -13,10 +13,12 @@ import (
 	"strake/internal/object/loading"
 	"strake/internal/object/site"
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 )
 
-// A forced recovery, a forced seal or the reopening of a range may forget rows that a restore has loaded.
+// A forced recovery, a forced seal or the reopening of a range may forget rows or bytes that a restore has loaded.
 // Each first raises the cluster's partition.Tx.LeastVersion, so the restore then loads again all that is not yet in service.
+// It does the same if the extents that it has loaded bytes into are lost, which nobody need have accepted.
 
 func (r *restore) leastVersion(ctx context.Context) (least uint64, err error) {
 	err = persist(ctx, func(ctx context.Context) (err error) {
@@ -28,8 +30,13 @@ func (r *restore) leastVersion(ctx context.Context) (least uint64, err error) {
 
 func (r *restore) startOverAfterLoss(ctx context.Context) error {
 	least, err := r.leastVersion(ctx)
-	if err != nil || least == r.state.LeastVersion {
+	if err != nil {
 		return err
+	}
+	if least == r.state.LeastVersion {
+		if err := r.checkHasBytes(ctx); !errors.Is(err, site.ErrBytesLost) {
+			return err
+		}
 	}
 	if r.state.Generations != nil {
 		if err := (rowRestore{r}).fence(ctx); err != nil {
@@ -44,7 +51,29 @@ func (r *restore) startOverAfterLoss(ctx context.Context) error {
 
 func newScope() string { return string(loading.NewRestore()) }
 
+func (r *restore) checkHasBytes(ctx context.Context) error {
+	if r.state.Generations == nil {
+		return nil
+	}
+	lost, err := persistFor(ctx, func(ctx context.Context) (site.LostExtents, error) { return site.AskLostExtents(ctx, r.Leader) })
+	if len(lost) == 0 {
+		return err
+	}
+	for _, m := range r.withoutAppeared(r.mappings(r.stagings())) {
+		if err == nil && m.Blobs {
+			err = lost.CheckUnused(ctx, r.Accounts.Executor, keys.Prefixed(m.To))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w; run this again, which loads anew what is lost", err)
+	}
+	return nil
+}
+
 func (r *restore) checkNoLoss(ctx context.Context) error {
+	if err := r.checkHasBytes(ctx); err != nil {
+		return err
+	}
 	least, err := r.leastVersion(ctx)
 	if err == nil && least != r.state.LeastVersion {
 		return errors.New("the cluster has accepted a loss of data, perhaps of what this restore has loaded: run this again")

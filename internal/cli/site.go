@@ -38,7 +38,7 @@ func siteOf(ctx context.Context, client *admin.Client, name string) (site.Site, 
 	}
 	client.Coordinators(ctx) // The directory may not know of every removal.
 	here, err := client.Described().Site(registry, name)
-	here.Frontends = frontendsOf(client)
+	here.Frontends, here.Audit = frontendsOf(client), &site.Audit{Leader: client.Leader}
 	return here, err
 }
 
@@ -142,7 +142,7 @@ func promoteCommand() *cobra.Command {
 The account is served here only once its access has been kept or renewed. That concerns no other
 account, and none of this cluster's issuers. If the command is interrupted, run it again.`
 	flags = addAccessFlags(cmd)
-	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "go on even if this cluster may have forgotten writes in a recovery of its own")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "go on even if this cluster may have forgotten writes in a recovery of its own, or lacks the bytes of blobs")
 	cmd.Flags().BoolVar(&confirmed, "primary-is-lost", false, "confirm that no client can reach the old primary")
 	return cmd
 }

@@ -36,14 +36,19 @@ func (p *process) addCoordinator() error {
 	coordinator.ServeCallers(p.endpoint)
 	detector := health.NewDetector(p.endpoint, p.log.With("role", "health"))
 	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Format: p.format, Health: detector, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
+	reopening := account.NewReopenService(p.endpoint)
 	streams := streammanager.NewService(streammanager.Config{
 		Endpoint: p.endpoint, Health: detector, MasterKeys: masterKeys, Log: p.log.With("role", "stream-manager"),
-		ShutOut:    func(id string) bool { return p.membership.Current().Removes(id) },
-		Replaced:   func(id string) bool { return len(p.membership.Current().Predecessors(id)) > 0 },
-		BeforeLoss: ranges.RaiseLeastVersion,
+		ShutOut:  func(id string) bool { return p.membership.Current().Removes(id) },
+		Replaced: func(id string) bool { return len(p.membership.Current().Predecessors(id)) > 0 },
+		BeforeLoss: func(ctx context.Context, ofLog bool) error {
+			if ofLog {
+				return ranges.RaiseLeastVersion(ctx)
+			}
+			return reopening.KeepOpenAcross(ctx, ranges.RaiseLeastVersionWith)
+		},
 	})
 	backups, leadFallbacks := backup.NewRegisterService(p.endpoint), quota.ServeFallbacks(p.endpoint)
-	reopening := account.NewReopenService(p.endpoint)
 	migrations := migrate.NewService(p.endpoint, p.log.With("role", "migration"))
 	registries := nodes.NewService(p.endpoint, p.membership.Current)
 	recorder := dashboard.NewService(p.self.ID, p.adminClient())

@@ -118,7 +118,8 @@ type Tx interface {
 	MinVersions() MinVersions
 
 	// LeastVersion is above every version that a range may have forgotten, by a forced recovery or a forced seal, or 0
-	// if there has been neither. Whatever counts the versions of a Guard goes on from there, since ranges refuse lower ones.
+	// if there has been neither. It rises with every loss that is accepted, of blobs' bytes too.
+	// Whatever counts the versions of a Guard goes on from there, since ranges refuse lower ones.
 	LeastVersion() uint64
 
 	// Format is what this server knows of its cluster's. Another may have heard of a later one already.

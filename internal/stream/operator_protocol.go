@@ -44,6 +44,9 @@ var (
 	// WriteOff takes the Unfenced nodes to be switched off, so that takeovers go on, and those that
 	// JoiningAwaits to be gone for good, so that new nodes join. It names them all.
 	WriteOff = rpc.Procedure[rpc.None, []string]{ID: 0x032a, Name: "streams.write-off"}
+
+	// ListLost returns, in order, the first of the extents from the given one on that are Lost or Unsealable.
+	ListLost = rpc.Procedure[ExtentID, []ExtentID]{ID: 0x032b, Name: "streams.list-lost"}
 )
 
 // Selection names one node, or else every node of one rack.

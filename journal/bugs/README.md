@@ -439,6 +439,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [lost-bytes-refuse-upload](lost-bytes-refuse-upload.md) | An upload in blocks could not replace a restored blob that had lost bytes. | fixed |
 | [restore-pays-for-each-name](restore-pays-for-each-name.md) | A restore read its backup again, and made a durable write, for each table and container. | fixed |
 | [plain-backups](plain-backups.md) | An encrypted cluster's backups were in the clear by default. | fixed |
+| [restore-across-blob-seal](restore-across-blob-seal.md) | A restore reported success over blobs whose bytes a forced seal had given up. | fixed |
 
 ## A second site
 
@@ -519,6 +520,10 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [shared-url-forgotten](shared-url-forgotten.md) | Removing one front-end made the other site forget the URL that they all share. | fixed |
 | [interrupted-rebuild-breaks-links](interrupted-rebuild-breaks-links.md) | A rebuild that was interrupted at its end stopped replication for good. | fixed |
 | [own-certificate-stops-link](own-certificate-stops-link.md) | A site that showed an operator's certificate could not be replicated to. | fixed |
+| [failover-to-forgetful-site](failover-to-forgetful-site.md) | A planned failover went to a secondary that had forgotten writes. | fixed |
+| [sealed-secondary-takes-over](sealed-secondary-takes-over.md) | A secondary that had lost a blob's bytes was healthy, and took over. | fixed |
+| [sealed-primary-stalls-link](sealed-primary-stalls-link.md) | A link stopped for good after a forced seal, with the wrong advice. | fixed |
+| [resumed-failover-skips-formats](resumed-failover-skips-formats.md) | A failover that was run again did not compare the sites' formats. | fixed |
 
 ## Maintenance, the status and the dashboard
 

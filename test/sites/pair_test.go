@@ -35,7 +35,9 @@ func withPair(t *testing.T, test func(*pair)) {
 	harness.Run(t, options, func(t *testing.T, first *harness.Cluster) {
 		p := &pair{T: t, primary: first, secondary: first.StartAnother(options)}
 		siteOf := func(c *harness.Cluster) site.Site {
-			return must.Get(c.Site(must.Get(c.Admin.Accounts(t.Context())), c.Account))
+			s := must.Get(c.Site(must.Get(c.Admin.Accounts(t.Context())), c.Account))
+			s.Audit = &site.Audit{Leader: c.Admin.Leader}
+			return s
 		}
 		p.Pair = site.Pair{Account: first.Account, From: siteOf(p.primary), To: siteOf(p.secondary)}
 		must.Get(first.Clients().Blobs.CreateContainer(t.Context(), "scans", nil))

@@ -163,8 +163,11 @@ func (r *Reopener) decide(ctx context.Context, choice Choice) (Decision, error) 
 	if choice > Renew {
 		return Decision{}, rpc.Errorf(rpc.Invalid, "there is no choice %d", choice)
 	}
+	least := r.endLoss() // Not under the lock, which KeepOpenAcross takes under the range manager's.
 	r.mu.Lock()
-	least := r.endLoss()
+	if r.decision.Spans(least) {
+		least = r.decision.LeastVersion
+	}
 	d := Decision{least, least, choice}
 	if choice != AsBefore {
 		if r.decision.LeastVersion == least {

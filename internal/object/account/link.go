@@ -36,7 +36,12 @@ func (s Snapshot) Links() map[string]replication.Link {
 }
 
 // ChangeLink edits an account's link, and puts its standing in force in every range. If that fails, the leader goes on with it.
-func (g Registry) ChangeLink(ctx context.Context, name string, edit func(*replication.Link) error) (link replication.Link, err error) {
+func (g Registry) ChangeLink(ctx context.Context, name string, edit func(*replication.Link) error) (replication.Link, error) {
+	return g.ChangeLinkAt(ctx, name, func(_ uint64, l *replication.Link) error { return edit(l) })
+}
+
+// ChangeLinkAt also tells edit the site's least version. The change is stored only if that is still the same.
+func (g Registry) ChangeLinkAt(ctx context.Context, name string, edit func(leastVersion uint64, l *replication.Link) error) (link replication.Link, err error) {
 	_, err = g.change(ctx, name, func(s Snapshot) (record, error) {
 		r, err := g.recordOf(s, name)
 		if err != nil {
@@ -44,7 +49,7 @@ func (g Registry) ChangeLink(ctx context.Context, name string, edit func(*replic
 		}
 		link = r.link()
 		r.Link = &link
-		err = edit(&link)
+		err = edit(s.LeastVersion(), &link)
 		if link.Site.Role.TakesWrites() { // The other site dates no more of its rows.
 			r.Offsets = r.Offsets.EndedAt(s.runTimeOf(r))
 		}

@@ -25,7 +25,7 @@ type Link struct {
 	// Deposed says that this site was the primary, and that the other has been promoted without its consent. It is also set while the site is being wiped.
 	Deposed bool `cbor:"Deposed"`
 
-	// LeastVersion is this site's partition.Tx.LeastVersion when the link was made. If that rises, the site may have forgotten writes.
+	// LeastVersion is this site's partition.Tx.LeastVersion when the link was made, or when a promotion accepted its losses.
 	LeastVersion uint64 `cbor:"LeastVersion"`
 
 	Secret    []byte   `cbor:"Secret"`    // Both sites show it to the other. It is empty once the link has been ended.
@@ -132,6 +132,9 @@ func (l *Link) Outranks(secret []byte) bool { return l != nil && isAmong(secret,
 func (l *Link) Replicates() bool {
 	return l != nil && l.Site.Role != partition.Alone && !l.Deposed && !l.Ended
 }
+
+// PredatesLoss reports whether a site with that least version may have lost rows or bytes since the link was made.
+func (l *Link) PredatesLoss(leastVersion uint64) bool { return leastVersion > l.LeastVersion }
 
 // IsPartial reports whether another site is wiping or filling the account here, so that it may lack any part.
 func (l *Link) IsPartial() bool { return l.Seeding && !l.Site.Role.TakesWrites() }

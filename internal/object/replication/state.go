@@ -51,6 +51,19 @@ var transitions = map[State][]State{
 // MayBecome reports whether one change of a link may lead from s to next.
 func (s State) MayBecome(next State) bool { return next == s || next.Is(transitions[s]...) }
 
+// NeedsAllDataFor reports whether the change from s to next rests on the site's having lost nothing since Link.LeastVersion.
+func (s State) NeedsAllDataFor(next State) bool {
+	switch s {
+	case next:
+		return false
+	case Stopped:
+		return next == Secondary
+	case TakingOver:
+		return next.Is(Primary, Seizing)
+	}
+	return next.Is(Seeding, Filling, TakingOver, Seizing, Promoted)
+}
+
 // Is reports whether s is one of the given states.
 func (s State) Is(states ...State) bool { return slices.Contains(states, s) }
 

@@ -48,18 +48,27 @@ func (p Pair) FailOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return p.To.promote(ctx, p.Account, to, from.Site.Term, partition.Primary)
+	err = p.To.promote(ctx, p.Account, to, from.Site.Term, partition.Primary)
+	if err == errLossMeanwhile {
+		err = errMayLackWrites
+	}
+	if isLoss(err) {
+		return fmt.Errorf("the second site does not take over, since %w; the first has given way with all the data, so run strake site promote there, and then link the account again with --discard", err)
+	}
+	return err
+}
+
+func isLoss(err error) bool {
+	return err == errMayLackWrites || errors.Is(err, ErrBytesLost)
 }
 
 // demote stops the primary's writes, waits until the secondary has them all, and makes the primary a secondary in the next term.
 func (p Pair) demote(ctx context.Context, from, to replication.Link) (_ replication.Link, err error) {
-	if err := p.checkNoLead(ctx); err != nil {
+	if err := p.checkFit(ctx, from); err != nil {
 		return from, err
 	}
-	if from.State() == replication.Primary {
-		if err := p.checkCanFailOver(ctx); err != nil {
-			return from, err
-		}
+	if err := p.checkCanFailOver(ctx, from); err != nil {
+		return from, err
 	}
 	draining, cancel := context.WithTimeout(ctx, maxDrain)
 	defer cancel()
@@ -75,22 +84,71 @@ func (p Pair) demote(ctx context.Context, from, to replication.Link) (_ replicat
 			return from, err
 		}
 		if cause := p.From.awaitEmpty(draining, p.Account, stage.channels); cause != nil {
-			if _, err := p.From.move(ctx, p.Account, from, from.Site.Then(partition.Primary)); err != nil {
-				return from, err
-			}
-			return from, fmt.Errorf("the failover has been called off, and the primary takes writes again: %s: %w", stage.what, cause)
+			return from, p.callOff(ctx, from, fmt.Errorf("%s: %w", stage.what, cause))
 		}
 	}
-	if err := cmp.Or(p.checkNoLead(ctx), p.copyAccount(ctx, to), p.copyClock(ctx, to.Site.Term)); err != nil {
+	if err := cmp.Or(p.copyAccount(ctx, to), p.copyClock(ctx, to.Site.Term)); err != nil {
+		return from, err
+	}
+	if err := p.checkFit(ctx, from); err != nil {
 		return from, err
 	}
 	return p.handOver(ctx, from)
 }
 
-// checkCanFailOver spares clients a failover that would only be called off.
-func (p Pair) checkCanFailOver(ctx context.Context) error {
+// callOff returns the cause, once the primary takes writes again.
+func (p Pair) callOff(ctx context.Context, from replication.Link, cause error) error {
+	if from.State() == replication.Primary {
+		return cause
+	}
+	if _, err := p.From.move(ctx, p.Account, from, from.Site.Then(partition.Primary)); err != nil {
+		return err
+	}
+	return fmt.Errorf("the failover has been called off, and the primary takes writes again: %w", cause)
+}
+
+const lossSinceLink = "has had a rebuild of its coordinators, a forced recovery or a forced seal since the link was made"
+
+var (
+	errPrimaryHasLost   = errors.New("the primary " + lossSinceLink + ", so the sites are no longer known to agree; promote the secondary, or unlink the account and link it again with --discard")
+	errSecondaryHasLost = errors.New("the secondary " + lossSinceLink + ", so it may lack writes; unlink the account at the primary, and link it again with --discard")
+	errMayLackWrites    = errors.New("it " + lossSinceLink + ", and may lack writes of any age")
+)
+
+// checkFit comes first, and again just before the primary gives way. It calls the failover off if the secondary is not fit to take over.
+func (p Pair) checkFit(ctx context.Context, from replication.Link) error {
 	first, second, err := p.loadBoth(ctx)
-	if err := cmp.Or(err, checkFormats(first.Format(), second.Format()), checkFormats(second.Format(), first.Format())); err != nil {
+	if err != nil {
+		return err
+	}
+	switch primary, secondary := first.LinkOf(p.Account), second.LinkOf(p.Account); {
+	case secondary.PredatesLoss(second.LeastVersion()):
+		return p.callOff(ctx, from, errSecondaryHasLost)
+	case primary.PredatesLoss(first.LeastVersion()): // It is left as it is, since the other may be the better one to take writes.
+		return errPrimaryHasLost
+	}
+	if cause := cmp.Or(checkFormats(first.Format(), second.Format()), checkFormats(second.Format(), first.Format())); cause != nil {
+		return p.callOff(ctx, from, cause)
+	}
+	if err := p.To.checkHasBytes(ctx, p.Account); errors.Is(err, ErrBytesLost) {
+		return p.callOff(ctx, from, fmt.Errorf("at the secondary, %w; bring its nodes back, or unlink the account at the primary, and link it again with --discard", err))
+	} else if err != nil {
+		return err
+	}
+	return p.checkNoLead(ctx)
+}
+
+func (s Site) checkHasBytes(ctx context.Context, name string) error {
+	if s.AcceptDataLoss || s.Audit == nil {
+		return nil
+	}
+	return s.Audit.check(ctx, s.Accounts.Executor, name)
+}
+
+// checkCanFailOver spares clients a failover that would only be called off.
+func (p Pair) checkCanFailOver(ctx context.Context, from replication.Link) error {
+	first, err := account.Load(ctx, p.From.Accounts.Executor, account.Snapshot{})
+	if err != nil {
 		return err
 	}
 	if err := account.CheckKeysAgree(ctx, p.From.Frontends, first, p.Account); err != nil {
@@ -101,6 +159,9 @@ func (p Pair) checkCanFailOver(ctx context.Context) error {
 			return err
 		}
 	}
+	if from.State() != replication.Primary { // Its clients wait already.
+		return nil
+	}
 	mark, err := takeWatermark(ctx, p.From.Accounts.Executor, p.Account, allChannels()...)
 	if lag := time.Duration(mark.lag()) * base.Tick; lag > maxDrain/2 {
 		return fmt.Errorf("the secondary, or a destination of blob events, is %s behind; strake status says why", lag.Round(time.Second))
@@ -109,7 +170,15 @@ func (p Pair) checkCanFailOver(ctx context.Context) error {
 }
 
 // promote first has every range stop applying the replicas of the last term.
-func (s Site) promote(ctx context.Context, name string, link replication.Link, term uint32, role partition.Role) (err error) {
+func (s Site) promote(ctx context.Context, name string, link replication.Link, term uint32, role partition.Role) error {
+	accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
+	if err != nil {
+		return err
+	} else if now := accounts.LinkOf(name); now.PredatesLoss(accounts.LeastVersion()) && !s.AcceptDataLoss {
+		return errMayLackWrites
+	} else if err := s.checkHasBytes(ctx, name); err != nil {
+		return err
+	}
 	var lead time.Duration
 	if role == partition.Alone {
 		lead, err = Lead(ctx, s.Accounts.Executor, name)
@@ -126,7 +195,7 @@ func (s Site) promote(ctx context.Context, name string, link replication.Link, t
 			l.Outrank()
 			l.Part(term, true)
 		}
-		l.Site = partition.SiteRole{Term: term, Role: partition.Frozen}
+		l.Site, l.LeastVersion = partition.SiteRole{Term: term, Role: partition.Frozen}, max(l.LeastVersion, accounts.LeastVersion())
 	})
 	if err != nil {
 		return err
@@ -144,6 +213,9 @@ func (s Site) promote(ctx context.Context, name string, link replication.Link, t
 	}
 	// The second time keeps a lease that the old primary has shown as over from coming back.
 	if err := cmp.Or(s.Accounts.EnforceAll(ctx, name), wait.Sleep(ctx, max(maxEarly, maxRunTimeApart))); err != nil {
+		return err
+	}
+	if err := s.checkHasBytes(ctx, name); err != nil {
 		return err
 	}
 	_, err = s.move(ctx, name, link, link.Site.Then(role))
@@ -177,9 +249,6 @@ func (s Site) allowForLoss(ctx context.Context, name string, siteRole partition.
 	return cmp.Or(queue.Client{Executor: executor}.Leap(ctx, name), events.TakeCopies(ctx, executor, name, siteRole), takeRenameCopies(ctx, executor, name))
 }
 
-var errMayLackWrites = errors.New("since the link was made, this site has had a rebuild of its coordinators, a forced recovery or a forced seal, " +
-	"so it may lack writes of any age; link it again if the primary lives, and else give --accept-data-loss")
-
 // Seize promotes the secondary without the primary. Writes after the Last Sync Time may be lost. The primary freezes once either site reaches the other.
 func (s Site) Seize(ctx context.Context, name string) error {
 	link, err := s.link(ctx, name)
@@ -190,16 +259,18 @@ func (s Site) Seize(ctx context.Context, name string) error {
 	case replication.Wiping, replication.Filling:
 		return fmt.Errorf("this site has only part of %s, since it is still being seeded", name)
 	case replication.Secondary, replication.Detached:
-		if least, err := LeastVersion(ctx, s.Accounts.Executor, name); err != nil || hasDiverged(link, least) && !s.AcceptDataLoss {
-			return cmp.Or(err, errMayLackWrites)
-		}
-		return s.promote(ctx, name, link, link.Site.Term+1, partition.Alone)
+		err = s.promote(ctx, name, link, link.Site.Term+1, partition.Alone)
 	case replication.TakingOver, replication.Seizing:
-		return s.promote(ctx, name, link, link.Site.Term, partition.Alone)
+		err = s.promote(ctx, name, link, link.Site.Term, partition.Alone)
 	case replication.Promoted:
 		return s.enforce(ctx, name, link)
+	default:
+		return fmt.Errorf("this site is not the secondary of %s, but %s", name, link.State())
 	}
-	return fmt.Errorf("this site is not the secondary of %s, but %s", name, link.State())
+	if isLoss(err) {
+		return fmt.Errorf("this site does not take over, since %w; if the other lives, make that the primary and link the account again, and else give --accept-data-loss", err)
+	}
+	return err
 }
 
 // Resume has a primary take writes again, after a planned failover that was interrupted before the primary had given way.

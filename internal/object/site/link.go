@@ -56,7 +56,10 @@ func (p Pair) Link(ctx context.Context, discard bool) error {
 		l.Seeding, l.Secret, l.LeastVersion, l.Past = true, to.Secret, least, 0
 		p.To.introduce(l)
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return p.checkHasNotDiverged(ctx)
 }
 
 func (s Site) introduce(other *replication.Link) {
@@ -233,16 +236,21 @@ func (p Pair) renew(ctx context.Context, from, to replication.Link) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(p.replaceSecret(ctx, from, to), p.From.checkHasNotDiverged(ctx, p.Account, from), p.To.checkHasNotDiverged(ctx, p.Account, to))
+	return cmp.Or(p.replaceSecret(ctx, from, to), p.checkHasNotDiverged(ctx))
 }
 
 // checkHasNotDiverged comes last, since even a link that has stopped has a secret to replace.
-func (s Site) checkHasNotDiverged(ctx context.Context, name string, link replication.Link) error {
-	least, err := LeastVersion(ctx, s.Accounts.Executor, name)
-	if err == nil && least > link.LeastVersion {
-		err = fmt.Errorf("the link has been renewed, but it replicates nothing, since its %s may have forgotten writes in a recovery; see \"A second site\" in docs/reference/limits.md", link.Site.Role)
+func (p Pair) checkHasNotDiverged(ctx context.Context) error {
+	for _, s := range []Site{p.From, p.To} {
+		accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
+		if err != nil {
+			return err
+		}
+		if link := accounts.LinkOf(p.Account); link.PredatesLoss(accounts.LeastVersion()) {
+			return fmt.Errorf("the sites know each other, but the link replicates nothing, since its %s may have forgotten writes in a recovery; see \"A second site\" in docs/reference/limits.md", link.Site.Role)
+		}
 	}
-	return err
+	return nil
 }
 
 // replaceSecret goes in steps, after each of which each site accepts the secret that the other shows.

@@ -31,6 +31,7 @@ type Site struct {
 	Authority   []byte       // The certificates by which to trust those,
 	RevokedKeys []string     // and the keys not to.
 	Frontends   []rpc.Caller // If there are any, they are asked for their configured keys before a link or a failover.
+	Audit       *Audit       // If there is one, the site does not take over while it lacks the bytes of a blob.
 
 	// AcceptDataLoss lets a secondary be promoted that may have forgotten writes from before the Last Sync Time.
 	AcceptDataLoss bool
@@ -65,17 +66,25 @@ func (p Pair) links(ctx context.Context) (from, to replication.Link, err error) 
 	return from, to, cmp.Or(fromErr, toErr)
 }
 
-var errLinkChanged = errors.New("the link has changed meanwhile; try again")
+var (
+	errLinkChanged   = errors.New("the link has changed meanwhile; try again")
+	errLossMeanwhile = errors.New("a site has had a rebuild of its coordinators, a forced recovery or a forced seal meanwhile; run this again")
+)
 
 // changeLink is the only way in which this package changes a link.
 func changeLink(ctx context.Context, accounts account.Registry, name string, edit func(*replication.Link) error) (replication.Link, error) {
-	return accounts.ChangeLink(ctx, name, func(l *replication.Link) error {
+	return accounts.ChangeLinkAt(ctx, name, func(least uint64, l *replication.Link) error {
 		before := l.State()
 		err := edit(l)
-		if err == nil && !before.MayBecome(l.State()) {
-			return fmt.Errorf("a site that is %s for %s cannot become %s", before, name, l.State())
+		switch after := l.State(); {
+		case err != nil:
+			return err
+		case !before.MayBecome(after):
+			return fmt.Errorf("a site that is %s for %s cannot become %s", before, name, after)
+		case before.NeedsAllDataFor(after) && l.PredatesLoss(least):
+			return errLossMeanwhile
 		}
-		return err
+		return nil
 	})
 }
 

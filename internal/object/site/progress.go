@@ -92,13 +92,8 @@ func LastSync(ctx context.Context, executor partition.Executor, name string, lin
 		return 0, err
 	}
 	least, latest, err := readFirstRange(ctx, executor, name)
-	if err != nil || hasDiverged(link, least) || progress.LastSync.Time().Sub(latest) > 2*maxEarly {
+	if err != nil || link.Site.Role == partition.Secondary && link.PredatesLoss(least) || progress.LastSync.Time().Sub(latest) > 2*maxEarly {
 		return 0, err
 	}
 	return progress.LastSync, nil
-}
-
-// hasDiverged reports whether a site with that least version is a secondary that has had a rebuild, a forced recovery or a forced seal since the link was made.
-func hasDiverged(link replication.Link, leastVersion uint64) bool {
-	return link.Site.Role == partition.Secondary && leastVersion > link.LeastVersion
 }

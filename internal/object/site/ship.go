@@ -241,7 +241,7 @@ func (p *packer) flush(ctx context.Context) error {
 			reading.Go(func() (err error) {
 				i.chunks[n].data, err = p.streams.Read(ctx, nil, i.Spans[c.index], 0, i.Spans[c.index].Length)
 				if err != nil {
-					return unreadable{i.Key, err}
+					return unreadable{i.Key, p.link.Seeding, err}
 				}
 				return nil
 			})

@@ -12,6 +12,7 @@
 //  5. In a planned failover, the primary stops serving, with an empty outbox, before the secondary is promoted.
 //  6. A site changes only from one replication.State to one that may follow it, and never serves part of an account.
 //  7. A site stores nothing from a primary with a later format than its own.
+//  8. A site that has accepted a loss since the link was made, or lacks the bytes of a blob, takes over only if the operator accepts that too.
 package site
 
 import (
@@ -29,7 +30,7 @@ import (
 // Commands are those that run at an owner.
 func Commands() []*partition.Command {
 	return []*partition.Command{applyCommand, listCommand, seedCommand, wipeCommand, distrustIndexesCommand, watermarkCommand, readProgressCommand, writeProgressCommand, leastVersionCommand,
-		readClockCommand, compareClockCommand, readLeadCommand, readDatesCommand, passStampsCommand, omissionsCommand, writeRenameCopyCommand}
+		readClockCommand, compareClockCommand, readLeadCommand, readDatesCommand, passStampsCommand, omissionsCommand, writeRenameCopyCommand, listExtentsCommand}
 }
 
 // divide cuts an interval where its ranges are thought to start.
@@ -43,10 +44,14 @@ func divide(executor partition.Executor, within keys.Interval) (parts []keys.Int
 // walk calls visit with what is left of each part of an account's keys, until that says where the part ends.
 // Visit returns where to go on, which is empty past the last key.
 func walk(ctx context.Context, executor partition.Executor, account string, visit func(context.Context, keys.Interval) ([]byte, error)) error {
+	return walkKeys(ctx, executor, access.AccountKeys(account), visit)
+}
+
+func walkKeys(ctx context.Context, executor partition.Executor, within keys.Interval, visit func(context.Context, keys.Interval) ([]byte, error)) error {
 	const rangesAtOnce = 64
 	walking, ctx := errgroup.WithContext(ctx)
 	walking.SetLimit(rangesAtOnce)
-	for _, left := range divide(executor, access.AccountKeys(account)) {
+	for _, left := range divide(executor, within) {
 		walking.Go(func() (err error) {
 			for err == nil && !isOver(left) {
 				left.Start, err = visit(ctx, left)

@@ -15,12 +15,17 @@ import (
 
 // unreadable is the failure to read the bytes of an entry.
 type unreadable struct {
-	key []byte
+	key     []byte
+	seeding bool
 	error
 }
 
 func (u unreadable) Error() string {
-	return fmt.Sprintf("the bytes of %s cannot be read here; if they are lost, delete that blob: %v", keys.Format(keys.Boundary(u.key)), u.error)
+	advice := "delete that blob"
+	if !u.seeding { // Leaving the change out would show a state that the blob never had.
+		advice = "delete that blob, unlink the account, and link it again with --discard"
+	}
+	return fmt.Sprintf("the bytes of %s cannot be read here; if they are lost, %s: %v", keys.Format(keys.Boundary(u.key)), advice, u.error)
 }
 
 func (u unreadable) Unwrap() error { return u.error }
@@ -32,7 +37,12 @@ func (s *Shipper) sendReadable(ctx context.Context, link replication.Link, shipm
 		shipments = slices.DeleteFunc(shipments, func(one shipment) bool { return *one.done })
 		failed, _ := errors.AsType[unreadable](err)
 		n := slices.IndexFunc(shipments, func(one shipment) bool { return bytes.Equal(one.Key, failed.key) })
-		if n < 0 || !link.Seeding || !s.dropReplaced(ctx, &shipments[n]) {
+		switch {
+		case n < 0:
+			return err
+		case link.PredatesLoss(s.accounts.Load().LeastVersion()): // The later entries, which would say so, may be out of this batch's reach.
+			return partition.ErrDiverged
+		case !link.Seeding || !s.dropReplaced(ctx, &shipments[n]):
 			return err
 		}
 	}

@@ -13,8 +13,13 @@ import (
 // RaiseLeastVersion must come before anything that may make a range go back. If the range holds a catalog, its
 // versions go back too, while caches and the minimum versions of other ranges do not. See partition.Tx.LeastVersion.
 func (s *Service) RaiseLeastVersion(ctx context.Context) error {
+	return s.RaiseLeastVersionWith(ctx, nil)
+}
+
+// RaiseLeastVersionWith stores what beside returns in the same change as the raise. That is called under the manager's lock, and may be nil.
+func (s *Service) RaiseLeastVersionWith(ctx context.Context, beside func(before, after uint64) coordinator.Op) error {
 	if m := s.leaderState.Holder(); m != nil {
-		return m.raiseLeastVersion(ctx)
+		return m.raiseLeastVersion(ctx, beside)
 	}
 	return errNotLeading
 }
@@ -40,7 +45,7 @@ func LeastVersionIn(state coordinator.State) (uint64, error) {
 }
 
 // raiseLeastVersion returns once every server that is not down refuses the versions so far, and no other can write.
-func (m *Manager) raiseLeastVersion(ctx context.Context) error {
+func (m *Manager) raiseLeastVersion(ctx context.Context, beside func(before, after uint64) coordinator.Op) error {
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
 	// There are only so many raises, so none is spent while it is plain that it cannot reach an owner.
@@ -51,11 +56,17 @@ func (m *Manager) raiseLeastVersion(ctx context.Context) error {
 	minVersion := m.term.Epoch().RecoveryBase()
 	nextMinVersion := minVersion + coordinator.RecoveryStride // A recovery goes on from there, and so must be ahead of every loss.
 	m.locked(func() {
-		least = max(m.settings.LeastVersion, minVersion) + partition.LossStride
-		if least < nextMinVersion {
-			m.settings.LeastVersion = least
-			m.term.Submit(m.settings.put())
+		before := max(m.settings.LeastVersion, minVersion)
+		least = before + partition.LossStride
+		if least >= nextMinVersion {
+			return
 		}
+		m.settings.LeastVersion = least
+		ops := []coordinator.Op{m.settings.put()}
+		if beside != nil {
+			ops = append(ops, beside(before, least))
+		}
+		m.term.Submit(ops...)
 	})
 	if least >= nextMinVersion {
 		return rpc.Errorf(rpc.Invalid, "nothing has been given up, since no more losses can be accepted until the coordinators have been rebuilt or recovered")

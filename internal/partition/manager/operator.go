@@ -92,7 +92,7 @@ func (m *Manager) reopen(ctx context.Context, id partition.RangeID) (results []p
 		}
 	})
 	if err == nil {
-		err = m.raiseLeastVersion(ctx)
+		err = m.raiseLeastVersion(ctx, nil)
 	}
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func newLeaderState(t testing.TB) *leaderState {
 	}, Replaced: func(id string) bool {
 		_, is := o.replaced.Load(id)
 		return is
-	}, BeforeLoss: func(context.Context) error {
+	}, BeforeLoss: func(context.Context, bool) error {
 		o.losses.Add(1)
 		return nil
 	}})

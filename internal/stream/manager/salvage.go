@@ -18,10 +18,25 @@ type salvager struct {
 	tracker    *nodeTracker
 	sealer     *sealer
 	converter  *converter
-	beforeLoss func(context.Context) error
+	beforeLoss func(ctx context.Context, ofLog bool) error
 
 	// The leadership's lock guards this.
 	prepared map[stream.ExtentID]bool // The waiting extents for which beforeLoss was called, since the last forced seal.
+}
+
+// listLost gives up nothing yet. It is for those who must not rely on such extents.
+func (sv *salvager) listLost(ctx context.Context, from stream.ExtentID) (lost []stream.ExtentID, err error) {
+	const pageExtents = 1 << 16
+	err = sv.consult(ctx, func() error {
+		for _, e := range sv.meta.extents {
+			if (e.tally.lost || e.tally.unsealable) && e.id >= from {
+				lost = append(lost, e.id)
+			}
+		}
+		return nil
+	})
+	slices.Sort(lost)
+	return lost[:min(len(lost), pageExtents)], err
 }
 
 // forceSeals ends the waits that the seal rule imposes.
@@ -69,18 +84,18 @@ func (sv *salvager) forceSeals(ctx context.Context, wereUp []string) (forced int
 	return forced, err
 }
 
-// prepareLoss calls beforeLoss, which can be done only so often, unless a try that was then refused has done so for these logs.
+// prepareLoss calls beforeLoss, which can be done only so often, unless a try that was then refused has done so for these extents.
 // They were waiting already, so nothing that has been acknowledged since is in them.
 func (sv *salvager) prepareLoss(ctx context.Context, waiting []stream.Extent) error {
 	needed := false
 	err := sv.consult(ctx, func() error {
-		needed = slices.ContainsFunc(waiting, func(e stream.Extent) bool { return e.Kind == stream.Log && !sv.prepared[e.ID] })
+		needed = slices.ContainsFunc(waiting, func(e stream.Extent) bool { return !sv.prepared[e.ID] })
 		return nil
 	})
 	if err != nil || !needed {
 		return err
 	}
-	if err := sv.beforeLoss(ctx); err != nil {
+	if err := sv.beforeLoss(ctx, slices.ContainsFunc(waiting, func(e stream.Extent) bool { return e.Kind == stream.Log })); err != nil {
 		return err
 	}
 	return sv.consult(ctx, func() error {

@@ -23,8 +23,8 @@ type Config struct {
 	// Replaced is like it, and reports whether a coordinator of that name has been given another machine.
 	Replaced func(id string) bool
 
-	// BeforeLoss is called before a log is sealed by force, and can prevent that by failing. It may be nil.
-	BeforeLoss func(context.Context) error
+	// BeforeLoss is called before any extent is sealed by force, and can prevent that by failing. It is told whether a log is among them. It may be nil.
+	BeforeLoss func(ctx context.Context, ofLog bool) error
 
 	// MasterKeys may be nil if the cluster is not encrypted. A new one is if they hold a key.
 	MasterKeys *keyring.Masters
@@ -49,7 +49,7 @@ func NewService(config Config) *Service {
 		config.ShutOut = func(string) bool { return false }
 	}
 	if config.BeforeLoss == nil {
-		config.BeforeLoss = func(context.Context) error { return nil }
+		config.BeforeLoss = func(context.Context, bool) error { return nil }
 	}
 	s := &Service{config: config}
 	endpoint, leaderState := config.Endpoint, &s.leaderState
@@ -90,6 +90,7 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, leaderState, stream.SetHardAfter, by(demoterOf, (*demoter).setAge))
 	coordinator.Serve(endpoint, leaderState, stream.Demote, by(demoterOf, (*demoter).demote))
 	coordinator.Serve(endpoint, leaderState, stream.OpenLogs, (*Manager).openLogs)
+	coordinator.Serve(endpoint, leaderState, stream.ListLost, by(salvagerOf, (*salvager).listLost))
 	coordinator.Serve(endpoint, leaderState, stream.ForceSeals, by(salvagerOf, (*salvager).forceSeals))
 	coordinator.Serve(endpoint, leaderState, stream.WriteOff, by(reconcilerOf, (*reconciler).writeOff))
 	coordinator.Serve(endpoint, leaderState, stream.DropOrphaned, (*Manager).dropOrphaned)
