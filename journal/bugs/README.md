@@ -98,6 +98,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [outdated-leader-closes-ranges](outdated-leader-closes-ranges.md) | Coordinators that come back from old copies stop ranges that were serving. | fixed |
 | [rebuild-wants-removed-node](rebuild-wants-removed-node.md) | A rebuild asked for a removed node that had been a coordinator too. | fixed |
 | [restarted-coordinator-takes-lead](restarted-coordinator-takes-lead.md) | With one node down, each restart of a follower deposed the leader. | fixed |
+| [rebuild-trusts-emptied-ssd](rebuild-trusts-emptied-ssd.md) | A rebuild took a node with an emptied SSD for one that it had read in full. | fixed |
 
 ## Clocks, pauses, timers and expiry
 

@@ -20,11 +20,29 @@ func (s *store) obeyLocked(manager coordinator.Epoch) error {
 		return rpc.Errorf(rpc.Fenced, "the stream managers of epochs %d and %d follow different recoveries", manager, s.table.manager)
 	}
 	if manager > s.table.manager {
-		s.table.manager = manager
-		s.table.staleNotes[managerNote] = true
 		s.copier.cancelAllLocked() // The new manager would never hear of them.
 	}
+	if manager > s.table.ownManagerLocked() {
+		s.table.manager, s.table.inherited = manager, false
+		s.table.staleNotes[managerNote] = true
+	}
 	return nil
+}
+
+// inherit has a disk refuse the managers that another of its node does.
+func (s *store) inherit(manager coordinator.Epoch) {
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	isNew := s.table.ownManagerLocked() == 0
+	_ = s.obeyLocked(manager) // It keeps the highest.
+	s.table.inherited = isNew
+}
+
+// isNew reports whether the disk has been empty since a manager last addressed its node.
+func (s *store) isNew() bool {
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	return s.table.ownManagerLocked() == 0
 }
 
 func (s *store) obey(manager coordinator.Epoch) error {

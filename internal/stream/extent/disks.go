@@ -49,7 +49,7 @@ func (n *Node) attachLocked(s *store) {
 	defer n.placing.Unlock()
 	others := n.storesBut(s.name)
 	for _, other := range others {
-		_ = s.obey(other.managerEpoch()) // It keeps the highest.
+		s.inherit(other.managerEpoch())
 	}
 	dropDuplicates(s, others)
 	if n.started {

@@ -204,14 +204,17 @@ func (n *Node) listMirror(rpc.None) (stream.MirrorReport, error) {
 	}
 	for _, s := range n.stores() {
 		report.Manager = max(report.Manager, s.managerEpoch())
-		report.DiskFailed = report.DiskFailed || s.status().Failure != ""
+		mayHoldMirror := !s.hard
 		for _, r := range s.inventory() {
 			report.InService = report.InService || r.Writable
 			if r.Extent >= stream.FirstMirrorID {
-				report.Replicas = append(report.Replicas, r)
+				report.Replicas, mayHoldMirror = append(report.Replicas, r), true // The disk may have changed its class.
 			} else {
 				report.DataBytes += r.Length
 			}
+		}
+		if mayHoldMirror {
+			report.DiskFailed, report.DiskIsNew = report.DiskFailed || s.status().Failure != "", report.DiskIsNew || s.isNew()
 		}
 	}
 	return report, nil

@@ -29,6 +29,7 @@ type replicaTable struct {
 	noted      map[stream.ExtentID]*replica // The replicas that are not yet sealed files, and so need a note.
 	staleNotes map[stream.ExtentID]bool     // The notes that the next group commit must write.
 	manager    coordinator.Epoch            // The highest epoch that a stream manager has shown.
+	inherited  bool                         // Only the node's other disks have been shown any, so the note says none.
 
 	damaged  map[stream.ExtentID]bool
 	mended   []*replica // These are no longer damaged, though their files' names may say so.
@@ -125,6 +126,14 @@ func (t *replicaTable) forgetLocked(r *replica) {
 	}
 }
 
+// ownManagerLocked is zero for a disk that has been empty since a manager last addressed its node.
+func (t *replicaTable) ownManagerLocked() coordinator.Epoch {
+	if t.inherited {
+		return 0
+	}
+	return t.manager
+}
+
 // renewNotesLocked has the next group commit write every note again.
 func (t *replicaTable) renewNotesLocked() {
 	t.staleNotes[managerNote] = true
@@ -143,7 +152,7 @@ func (t *replicaTable) takeNotesLocked(batch *journal.Batch) []stream.ExtentID {
 	for _, id := range ids {
 		switch r := t.noted[id]; {
 		case id == managerNote:
-			batch.Add(journal.Record{Type: recordManager, Offset: int64(t.manager)})
+			batch.Add(journal.Record{Type: recordManager, Offset: int64(t.ownManagerLocked())})
 		case r == nil:
 			batch.Add(journal.Record{Type: recordForget, Extent: uint64(id)})
 		default:

@@ -40,6 +40,7 @@ type cluster struct {
 	up       atomic.Pointer[[]rpc.Node] // Those that the mirror may use.
 	disks    map[string]*disktest.Memory
 	served   []*rpc.Endpoint // By the members.
+	nodes    []*extent.Node  // Of the members.
 	written  map[string]string
 	lineages sync.Map // The membership.Lineage that each node follows, by its ID.
 }
@@ -66,6 +67,7 @@ func withCluster(t *testing.T, racks int, test func(*cluster)) {
 					return lineage.(membership.Lineage)
 				},
 			}))
+			c.nodes = append(c.nodes, node)
 			go func() { _ = node.Run(ctx) }()
 		}
 		c.up.Store(&c.members)

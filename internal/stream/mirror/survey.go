@@ -22,7 +22,7 @@ func ask(ctx context.Context, endpoint *rpc.Endpoint, n rpc.Node) answer {
 	if err == nil {
 		a.nodeLists, err = stream.RecallNodeList.CallWithin(ctx, callTimeout, n.Peer(endpoint), rpc.None{})
 	}
-	a.whole = err == nil && !report.DiskFailed && report.Manager != 0
+	a.whole = err == nil && !report.DiskFailed && !report.DiskIsNew && report.Manager != 0
 	return a
 }
 
