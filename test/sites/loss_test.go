@@ -26,10 +26,6 @@ var losses = map[string]func(*harness.Cluster) (strike func()){
 	"a lost sealed extent":   func(c *harness.Cluster) func() { return func() { c.RestartStorage(); c.LoseBlobBytes() } },
 }
 
-func (p *pair) state(s site.Site) replication.State {
-	return new(must.Get(account.Load(p.Context(), s.Accounts.Executor, account.Snapshot{})).LinkOf(p.Account)).State()
-}
-
 func (p *pair) expectError(err error, want string) {
 	p.Helper()
 	if err == nil || !strings.Contains(err.Error(), want) {
