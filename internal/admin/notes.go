@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"strake/internal/rpc"
@@ -22,6 +23,8 @@ type Notes struct {
 	FullAccounts []string `cbor:"FullAccounts"` // Those whose writes are refused, in order.
 
 	ClosedAccounts []string `cbor:"ClosedAccounts,omitempty"` // Those that a loss has closed, in order.
+	HeldRules      []string `cbor:"HeldRules,omitempty"`      // The accounts whose rules wait for an operator since a loss, in order.
+	StalledRules   []string `cbor:"StalledRules,omitempty"`   // A sentence for each other rule that leaves data which is due.
 }
 
 // Backup is one that is complete. The zero value is none.
@@ -51,13 +54,25 @@ func (c *Client) notes(ctx context.Context) (Notes, error) {
 }
 
 // notices are what an operator should know of, though the cluster itself is none the worse for it.
-func notices(s *Status) []Cause {
-	if len(s.FullAccounts) == 0 {
-		return nil
+func notices(s *Status) (all []Cause) {
+	add := func(code, text, next string) {
+		if text != "" {
+			all = append(all, Cause{Code: code, Level: Healthy, Text: text, Next: next})
+		}
 	}
-	return []Cause{{
-		Code: "account-full", Level: Healthy,
-		Text: sentence(s.FullAccounts, "Account %s holds more than it may, so its writes are refused.", "Accounts %s hold more than they may, so their writes are refused."),
-		Next: "Have data deleted there, or run `strake account quota " + onlyOr(s.FullAccounts, "NAME") + " SIZE`.",
-	}}
+	add("account-full",
+		sentence(s.FullAccounts, "Account %s holds more than it may, so its writes are refused.", "Accounts %s hold more than they may, so their writes are refused."),
+		"Have data deleted there, or run `strake account quota "+onlyOr(s.FullAccounts, "NAME")+" SIZE`.")
+	held, next := DescribeHeldRules(s.HeldRules)
+	add("rules-held", held, next)
+	add("rules-stalled", strings.Join(s.StalledRules, " "), "Remove that cause. The rule's next pass then takes what was left.")
+	return all
+}
+
+// DescribeHeldRules says that the rules of some accounts wait for an operator, and what to do. The text is empty if there are none.
+func DescribeHeldRules(accounts []string) (text, next string) {
+	const reason = " do nothing at present, since a loss of data may have brought back one that was removed."
+	name := onlyOr(accounts, "NAME")
+	return sentence(accounts, "The expiry rules of the account %s"+reason, "The expiry rules of the accounts %s"+reason),
+		"Read them with `strake account protect " + name + "`, remove any that you do not want, and run `strake account resume " + name + "`."
 }

@@ -40,6 +40,8 @@ type Status struct {
 	LastBackup     Backup   `json:"last_backup,omitzero"`
 	FullAccounts   []string `json:"full_accounts,omitempty"`
 	ClosedAccounts []string `json:"closed_accounts,omitempty"`
+	HeldRules      []string `json:"accounts_with_held_rules,omitempty"`
+	StalledRules   []string `json:"stalled_rules,omitempty"`
 
 	EventBacklogs EventBacklogs `json:"event_backlogs"`
 	Sites         []SiteStatus  `json:"sites"`
@@ -194,6 +196,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	membership := c.Membership.Current()
 	s := Describe(c.Cluster.Nodes, membership, streams, partitions)
 	s.LastBackup, s.FullAccounts, s.ClosedAccounts = notes.LastBackup, notes.FullAccounts, notes.ClosedAccounts
+	s.HeldRules, s.StalledRules = notes.HeldRules, notes.StalledRules
 	if i := slices.Index(membership.Addrs(), c.Leader.Addr()); i >= 0 {
 		s.Leaders = Leaders{membership.Members[i].ID, membership.Members[i].ID}
 	}

@@ -25,7 +25,7 @@ func accountCommand() *cobra.Command {
 		onAccounts("keys NAME", "Print an account's keys and connection strings, and when each key was last used", showKeys),
 		rotateCommand(),
 		onAccounts("quota NAME SIZE|default", "Limit what an account may hold; by default, to nine times the cluster's free space", setQuota),
-		reopenAccountsCommand(), protectCommand(), expireCommand(), retainCommand(), copySourcesCommand(), accessCommand(), grantCommand(), revokeCommand(),
+		reopenAccountsCommand(), protectCommand(), expireCommand(), resumeCommand(), retainCommand(), copySourcesCommand(), accessCommand(), grantCommand(), revokeCommand(),
 		subscribeCommand(), changeFeedCommand(),
 		onAccounts("unsubscribe NAME RULE", "Remove a subscription, and drop the events that it has yet to deliver", unsubscribe),
 		onAccounts("subscriptions NAME", "List an account's subscriptions and its change feed, with their backlogs", listSubscriptions),

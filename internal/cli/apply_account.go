@@ -260,11 +260,11 @@ func (a accountPlan) planTables() {
 		going[i].Age = 0
 	}
 	for _, r := range append(going, listed...) {
-		var old time.Duration
+		var old account.RowRule
 		if i := slices.IndexFunc(a.old.RowRules, func(other account.RowRule) bool { return sameTable(r, other) }); i >= 0 {
-			old = a.old.RowRules[i].Age
+			old = a.old.RowRules[i]
 		}
-		if r.Age != old {
+		if r.Age != old.Age || old.Held {
 			a.change(a.at, fmt.Sprintf("set rows_after of the table %s to %s", r.Table, period(r.Age)), func(ctx context.Context) (account.Account, error) {
 				return a.SetRowRule(ctx, a.old.Name, r.Table, r.Age)
 			})

@@ -146,11 +146,13 @@ type ruleReport struct {
 	BlobsAfter    period `json:"blobs_after"`
 	VersionsAfter period `json:"versions_after"`
 	CoolAfter     period `json:"cool_after,omitzero"`
+	Held          bool   `json:"held,omitzero"`
 }
 
 type rowRuleReport struct {
 	Table     string `json:"table"`
 	RowsAfter period `json:"rows_after"`
+	Held      bool   `json:"held,omitzero"`
 }
 
 // showProtection prints an account's protection and rules, unless getting those failed.
@@ -160,15 +162,16 @@ func showProtection(cmd *cobra.Command, a account.Account, err error) error {
 	}
 	p, rules := a.Protection, []ruleReport{}
 	for _, r := range a.Rules {
-		rules = append(rules, ruleReport{r.Container + "/" + r.Prefix, period(r.BlobAge), period(r.VersionAge), period(r.CoolAge)})
+		rules = append(rules, ruleReport{r.Container + "/" + r.Prefix, period(r.BlobAge), period(r.VersionAge), period(r.CoolAge), r.Held})
 	}
 	rowRules := []rowRuleReport{}
 	for _, r := range a.RowRules {
-		rowRules = append(rowRules, rowRuleReport{r.Table, period(r.Age)})
+		rowRules = append(rowRules, rowRuleReport{r.Table, period(r.Age), r.Held})
 	}
 	return show(cmd, map[string]any{
 		"account": a.Name, "versioning": p.Versioning, "keep_blobs": period(p.KeepBlobs), "keep_containers": period(p.KeepContainers),
 		"permanent_delete": p.PermanentDelete, "rules": rules, "table_rules": rowRules,
+		"keep_change_feed": period(a.Events.KeepFeed), "has_held_rules": a.HasHeldRules(),
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "Versioning:\t%t\nKeep deleted blobs:\t%s\nKeep deleted containers:\t%s\nPermanent delete:\t%t\n",
 			p.Versioning, period(p.KeepBlobs), period(p.KeepContainers), p.PermanentDelete)
@@ -176,13 +179,19 @@ func showProtection(cmd *cobra.Command, a account.Account, err error) error {
 			fmt.Fprintln(w, "\nPREFIX\tBLOBS AFTER\tVERSIONS AFTER\tCOOL AFTER")
 		}
 		for _, r := range rules {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", r.Prefix, r.BlobsAfter, r.VersionsAfter, r.CoolAfter)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s%s\n", r.Prefix, r.BlobsAfter, r.VersionsAfter, r.CoolAfter, heldMark(r.Held))
 		}
 		if len(rowRules) > 0 {
 			fmt.Fprintln(w, "\nTABLE\tROWS AFTER")
 		}
 		for _, r := range rowRules {
-			fmt.Fprintf(w, "%s\t%s\n", r.Table, r.RowsAfter)
+			fmt.Fprintf(w, "%s\t%s%s\n", r.Table, r.RowsAfter, heldMark(r.Held))
+		}
+		if a.Events.KeepFeed > 0 {
+			fmt.Fprintf(w, "\nKeep the change feed:\t%s%s\n", period(a.Events.KeepFeed), heldMark(a.Events.KeepFeedHeld))
+		}
+		if a.HasHeldRules() {
+			fmt.Fprintf(w, "\nA rule that is held does nothing. Remove those that you do not want, and run strake account resume %s.\n", a.Name)
 		}
 	})
 }

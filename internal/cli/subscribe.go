@@ -194,7 +194,7 @@ func (a accounts) showEvents(cmd *cobra.Command, of account.Account, err error) 
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "Change feed:\t%s\n", onOrOff(of.Events.ChangeFeed))
 		if of.Events.KeepFeed > 0 {
-			fmt.Fprintf(w, "Its files are kept:\t%s\n", period(of.Events.KeepFeed))
+			fmt.Fprintf(w, "Its files are kept:\t%s%s\n", period(of.Events.KeepFeed), heldMark(of.Events.KeepFeedHeld))
 		}
 		if of.Events.ChangeFeed {
 			fmt.Fprintf(w, "Its backlog:\t%s\n", feed)

@@ -135,7 +135,7 @@ func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Sta
 	go site.Linker{Executor: executor, Courier: courier, Frontends: p.frontends, Log: p.log.With("role", "linker")}.Run(term)
 	go account.Revoker{Executor: executor, Log: p.log.With("role", "revoker")}.Run(term)
 	servers := func(ctx context.Context) int { return len(p.frontends(ctx)) }
-	go lifecycle.Runner{Executor: executor, Format: p.format, Servers: servers, Bookmarks: bookmarks, Log: p.log.With("role", "lifecycle")}.Run(term)
+	go lifecycle.Runner{Executor: executor, Format: p.format, Servers: servers, Bookmarks: bookmarks, Publish: recorder.NoteRules, Log: p.log.With("role", "lifecycle")}.Run(term)
 	go events.Trimmer{Executor: executor, Format: p.format, Forwarded: site.Forwarded, Log: p.log.With("role", "events")}.Run(term)
 	go events.FeedCloser{Executor: executor, Log: p.log.With("role", "events")}.Run(term)
 }

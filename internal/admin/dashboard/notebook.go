@@ -59,6 +59,9 @@ func (r *Recorder) tellNotes(context.Context, rpc.None) (admin.Notes, error) {
 	if closed := r.closed.Load(); closed != nil {
 		told.ClosedAccounts = *closed
 	}
+	if rules := r.rules.Load(); rules != nil {
+		told.HeldRules, told.StalledRules = rules.Held, rules.Stalled
+	}
 	for name, limit := range r.knownAccounts().Limits {
 		if limit.Full {
 			told.FullAccounts = append(told.FullAccounts, name)

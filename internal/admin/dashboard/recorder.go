@@ -9,6 +9,7 @@ import (
 	"strake/internal/admin/usage"
 	"strake/internal/coordinator"
 	"strake/internal/membership/nodes"
+	"strake/internal/object/lifecycle"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -101,6 +102,7 @@ type Recorder struct {
 	usage    *usage.Collector
 	accounts atomic.Pointer[usage.Accounts]
 	closed   atomic.Pointer[[]string]
+	rules    atomic.Pointer[lifecycle.Report]
 }
 
 // NoteAccounts tells the recorder what the leader has read of the accounts.
@@ -108,6 +110,9 @@ func (r *Recorder) NoteAccounts(accounts usage.Accounts) { r.accounts.Store(&acc
 
 // NoteClosed tells the recorder which accounts a loss has closed.
 func (r *Recorder) NoteClosed(names []string) { r.closed.Store(&names) }
+
+// NoteRules tells the recorder which expiry rules do not do their work.
+func (r *Recorder) NoteRules(report lifecycle.Report) { r.rules.Store(&report) }
 
 func (r *Recorder) knownAccounts() usage.Accounts { return *r.accounts.Load() }
 

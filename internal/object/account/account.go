@@ -12,6 +12,7 @@
 //  5. A deleted account holds nothing.
 //  6. Where an account takes no writes, only its primary changes its keys and settings, unless an operator renews its access.
 //  7. After a loss of data an account admits nobody, until an operator has chosen to keep its access or to renew it.
+//  8. No background job acts on it until then, and no rule from before the loss until an operator has resumed that.
 package account
 
 import (

@@ -74,6 +74,11 @@ func (g Registry) CarryOut(ctx context.Context, d Decision) error {
 			return err
 		}
 	}
+	if d.Choice == Keep {
+		if err := holdRulesBeforeKeeping(ctx, g, d); err != nil {
+			return err
+		}
+	}
 	err := confirmIf(everyAccount, func(s Snapshot, _ record) bool {
 		return d.Choice == Keep || s.confirmedForAll() >= d.Since
 	})

@@ -54,6 +54,7 @@ func (r *record) importSettings(a Account, s Snapshot) {
 	for i := range r.RowRules { // Run time differs between clusters.
 		r.RowRules[i].Offset = s.Offset()
 	}
+	r.holdRules() // Any may have been removed since the backup.
 	r.RefusesKeys = r.RefusesKeys || a.RefusesKeys
 }
 

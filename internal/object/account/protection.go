@@ -121,31 +121,3 @@ func (s Snapshot) SettingsSince(_ context.Context, account string, version uint6
 	r, _ := s.find(account)
 	return blob.Settings{Protection: r.Protection, Watches: r.Events.Watches()}, nil
 }
-
-// Expiry is all the rules that are in force for an account at this site.
-type Expiry struct {
-	Blobs []blob.Rule
-	Rows  []RowRule
-}
-
-// ExpiryOf has none where the account takes no writes.
-func (s Snapshot) ExpiryOf(name string) Expiry {
-	r, _ := s.find(name)
-	return r.expiry()
-}
-
-// Expiries gives that of each account that has a row.
-func (s Snapshot) Expiries(yield func(name string, e Expiry) bool) {
-	for _, r := range s.records {
-		if !yield(r.Name, r.expiry()) {
-			return
-		}
-	}
-}
-
-func (r record) expiry() Expiry {
-	if !r.link().Site.Role.TakesWrites() {
-		return Expiry{}
-	}
-	return Expiry{slices.Concat(r.Rules, r.Events.feedRules()), r.RowRules}
-}

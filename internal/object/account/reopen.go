@@ -60,6 +60,9 @@ var errAnotherLoss = errors.New("the cluster has accepted another loss meanwhile
 // ConfirmForPromotion is for a secondary that takes over without its primary, and so may have missed withdrawals. It serves
 // no client under the account's own name until this has succeeded. IsPromoting must hold of its link at each step.
 func (g Registry) ConfirmForPromotion(ctx context.Context, name string, choice Choice, isPromoting func(replication.Link) error) error {
+	if err := holdRulesOf(ctx, g, name, func(_ Snapshot, r record) error { return isPromoting(r.link()) }); err != nil {
+		return err
+	}
 	s, err := g.load(ctx)
 	if err != nil {
 		return err
@@ -99,6 +102,7 @@ func (g opener) confirmAccess(ctx context.Context, name string, choice Choice, i
 		return err
 	}
 	return g.edit(ctx, name, func(s Snapshot, r *record) error {
+		r.holdRules()
 		*r = s.confirm(*r, choice)
 		return isDue(s)
 	})

@@ -21,6 +21,8 @@ type RowRule struct {
 	// Offset is how far the calendar was ahead of run time when the rule was set. It is all
 	// that format 7 stores of the cluster's Offsets.
 	Offset time.Duration `cbor:"Offset"`
+
+	Held bool `cbor:"Held,omitempty"` // A loss may have brought it back, so it waits for an operator.
 }
 
 // SetRowRule replaces a table's rule or, for an age of zero, removes it. The old rule deletes nothing after the return.
@@ -37,7 +39,7 @@ func (g Registry) SetRowRule(ctx context.Context, name, tableName string, age ti
 		case age <= 0 && len(r.RowRules) == had: // An earlier removal may have been stored, and then failed to be put in force.
 			err = cmp.Or(g.enforce(ctx, name, catalog.Tables), fmt.Errorf("the account %s has no rule for the table %s", name, tableName))
 		case age > 0:
-			r.RowRules = append(r.RowRules, RowRule{tableName, age, s.Offset()})
+			r.RowRules = append(r.RowRules, RowRule{Table: tableName, Age: age, Offset: s.Offset()})
 		}
 		return r, cmp.Or(err, RowRules.Check(len(r.RowRules)))
 	})

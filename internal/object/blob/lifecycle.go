@@ -11,8 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/format"
+	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/rpc"
 )
 
 // A step of a rule finds up to sweepBatch entries, and deletes them in groups. Before format 9 it deletes only a few at once.
@@ -28,6 +30,8 @@ type Rule struct {
 
 	// CoolAge is how long after it was last modified a hot block blob is given the tier Cool. It needs format 9.
 	CoolAge time.Duration `cbor:"CoolAge,omitempty"`
+
+	Held bool `cbor:"Held,omitempty"` // A loss may have brought it back, so it waits for an operator.
 }
 
 func (r *Rule) code(c *codec) {
@@ -52,13 +56,15 @@ func (r Rule) cools(e *Status) bool {
 // Sweep cools what is due for that, and deletes what the rule expires, among the entries from a place in the container's listing on.
 // It returns where to go on, which is empty at the end. It deletes as a client would: a blob that has
 // changed, is leased or immutable, or has snapshots is left, and the container's Protection keeps what it would keep.
-// So is one with uncommitted blocks, which nothing would keep.
+// So is one with uncommitted blocks, which nothing would keep. If it has left one for lack of room, or to an import,
+// it does the rest, and returns a catalog.PassedOver.
 //
 // A reader of the change feed goes on from the last file that it has read, and finds nothing once that has gone.
 // So a file of the feed goes only when its successor has expired too.
 func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []byte, deleted int64, err error) {
 	deleting, unfailed := errgroup.WithContext(ctx)
 	var count atomic.Int64
+	var passedOver atomic.Pointer[catalog.PassedOver]
 	listing := &Listing{Prefix: rule.Prefix, From: from, Limit: sweepBatch, Versions: rule.VersionAge > 0}
 	list := func(visit func(*Entry)) (Progress, error) { return t.List(ctx, listing, visit) }
 	deleting.SetLimit(ungroupedConcurrency)
@@ -96,7 +102,13 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 				return err
 			}
 			err := due.apply(ctx)
-			if _, refused := errors.AsType[*partition.Refusal](err); refused {
+			if rpc.CodeOf(err) == rpc.Full { // The deletes are what makes room.
+				err = catalog.PassedOver{Reason: err}
+			}
+			if reason, isLeft := err.(catalog.PassedOver); isLeft {
+				passedOver.Store(&reason)
+				return nil
+			} else if _, refused := errors.AsType[*partition.Refusal](err); refused {
 				return nil
 			} else if err == nil && !due.stays {
 				count.Add(1)
@@ -105,6 +117,9 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 		})
 	})
 	err = errors.Join(err, deleting.Wait())
+	if reason := passedOver.Load(); err == nil && reason != nil {
+		err = *reason
+	}
 	return listing.From, count.Load(), err
 }
 

@@ -28,6 +28,7 @@ type Catalog struct {
 	executor partition.Executor
 	claimID  uint64 // Of the import that it writes for, if any.
 	passID   uint64 // Of that import's pass.
+	isJobs   bool   // See ForJob.
 
 	mu     sync.RWMutex
 	places map[placeKey]*Place

@@ -244,6 +244,22 @@ func (c *Catalog) ForImport(claimID, passID uint64) *Catalog {
 	return importing
 }
 
+// ForJob makes a catalog for a background job. Its writes are no client's, so they take no key from an import.
+// One to a key that an import still has fails with ErrImporting.
+func ForJob(service Service, executor partition.Executor) *Catalog {
+	c := New(service, executor)
+	c.isJobs = true
+	return c
+}
+
+// PassedOver is why a job has left something that was due. It need not try again at once, and can go on with the rest.
+type PassedOver struct{ Reason error }
+
+func (p PassedOver) Error() string { return p.Reason.Error() }
+
+// ErrImporting refuses a job's write.
+var ErrImporting error = PassedOver{errors.New("an import has not finished there")}
+
 func (c *Catalog) checkClaim(claim *ImportClaim) error {
 	if c.claimID != 0 && (claim == nil || claim.ID != c.claimID) {
 		return ErrUnclaimed
@@ -265,6 +281,8 @@ func (p *Place) AdmitWrite(ctx context.Context, key []byte, kind Remedy) error {
 		return nil
 	}
 	switch relative := p.relative(key); {
+	case p.catalog.isJobs && p.claim.mustBeTaken(relative, 0):
+		return ErrImporting
 	case p.catalog.claimID == 0:
 		return p.takeFromImport(partition.WithCaller(ctx, nil), relative, kind)
 	case p.claim.hasFinished(relative):

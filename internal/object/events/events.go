@@ -11,12 +11,12 @@
 //  3. An event leaves a spool only once its destination or a dead-letter queue has it, or an operator has removed the destination.
 //  4. The files of the change feed hold each of its spool's events once, in the spool's order, whoever writes them.
 //  5. No segment that begins before the feed's lastConsumable gains a file.
+//  6. Events wait in their spools while a loss may have brought back a destination that is yet to be dropped.
 package events
 
 import (
 	"bytes"
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -114,8 +114,6 @@ func (s *Service) Stats() Stats {
 	return Stats{s.delivered.Load(), s.deadLettered.Load(), s.dropped.Load()}
 }
 
-var errWiped = errors.New("the account is being replaced by that of its other site")
-
 // settingsOf reads an account's settings as they are now, which is cheap unless the accounts have changed.
 func (s *Service) settingsOf(ctx context.Context, name string) (account.Events, error) {
 	fresh, err := account.Load(ctx, s.config.Executor, *s.accounts.Load())
@@ -123,10 +121,8 @@ func (s *Service) settingsOf(ctx context.Context, name string) (account.Events, 
 		return account.Events{}, err
 	}
 	s.accounts.Store(&fresh)
-	if link := fresh.LinkOf(name); link.IsPartial() {
-		return account.Events{}, errWiped
-	}
-	return fresh.EventsOf(name), nil
+	jobs, err := fresh.JobsOf(name)
+	return jobs.Events, err
 }
 
 func (s *Service) drop(from Spool, count int) int {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"strake/internal/base"
+	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
@@ -36,7 +37,7 @@ func (s *Service) publish(ctx context.Context, entries []partition.Entry) (int, 
 		return 0, err
 	}
 	settings, err := s.settingsOf(ctx, spool.Account)
-	if err == errWiped {
+	if err == account.ErrPartial {
 		return s.drop(spool, len(entries)), nil
 	} else if err != nil {
 		return 0, err

@@ -37,9 +37,18 @@ func (c FeedCloser) Run(ctx context.Context) {
 		cancel()
 		if err == nil {
 			known = fresh
-			c.closeAll(ctx, containers, known.FeedWriters())
+			c.closeAll(ctx, containers, feedsToTend(known))
 		}
 	}
+}
+
+func feedsToTend(s account.Snapshot) (accounts []string) {
+	for name, jobs := range s.AllJobs {
+		if jobs.TendsFeeds {
+			accounts = append(accounts, name)
+		}
+	}
+	return accounts
 }
 
 func (c FeedCloser) closeAll(ctx context.Context, containers *catalog.Catalog, accounts []string) {

@@ -20,7 +20,7 @@ func (s *Service) notify(ctx context.Context, entries []partition.Entry) (int, e
 		return 0, err
 	}
 	settings, err := s.settingsOf(ctx, spool.Account)
-	if err == errWiped {
+	if err == account.ErrPartial {
 		return s.drop(spool, len(entries)), nil
 	} else if err != nil {
 		return 0, err

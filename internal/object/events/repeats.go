@@ -137,7 +137,7 @@ func (t Trimmer) Run(ctx context.Context) {
 			continue
 		}
 		known, err := account.Load(ctx, t.Executor, account.Snapshot{})
-		for _, name := range known.FeedWriters() {
+		for _, name := range feedsToTend(known) {
 			err = errors.Join(err, t.trim(ctx, name))
 		}
 		if err != nil && ctx.Err() == nil {

@@ -2,13 +2,19 @@ package events
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
+	"strake/internal/object/replication"
+	"strake/internal/partition"
 	"strake/test/must"
 )
 
@@ -66,4 +72,48 @@ func TestTheFeedHasChangesToSnapshotsAlone(t *testing.T) {
 	w.drain(w.notify, w.spooled(subscriptionChannel))
 	w.expect(w.readFeed(), append(slices.Repeat([]string{"BlobDeleted DeleteBlob a"}, 3), "BlobCreated UndeleteBlob a")...)
 	w.expect(summarize(w.messages("jobs")...))
+}
+
+func TestEventsWaitUntilALossHasBeenAnswered(t *testing.T) {
+	for name, begin := range map[string]func(*world) (end func(account.Choice) error){
+		"a recovery": func(w *world) func(account.Choice) error {
+			least := w.store.LeastVersion.Add(partition.LossStride)
+			return func(choice account.Choice) error {
+				return w.registry.CarryOut(w.Context(), account.Decision{LeastVersion: least, Since: least, Choice: choice})
+			}
+		},
+		"a promotion": func(w *world) func(account.Choice) error {
+			change := func(edit func(*replication.Link)) error {
+				_, err := w.registry.ChangeLink(w.Context(), owner, func(l *replication.Link) error { edit(l); return nil })
+				return err
+			}
+			must.Succeed(w, change(func(l *replication.Link) {
+				l.Site, l.Secret = partition.SiteRole{Term: 2, Role: partition.Frozen}, []byte("secret")
+				l.Outrank()
+			}))
+			return func(choice account.Choice) error {
+				err := w.registry.ConfirmForPromotion(w.Context(), owner, choice, func(replication.Link) error { return nil })
+				return errors.Join(err, change(func(l *replication.Link) { l.Site = l.Site.Then(partition.Alone) }))
+			}
+		},
+	} {
+		for choice, want := range map[account.Choice]error{account.Keep: nil, account.Renew: errNoURL} {
+			w := newWorld(t)
+			w.registry.Random = rand.Reader
+			must.Succeed(t, account.PresumeConfirmed(t.Context(), w.store))
+			var posts atomic.Int32
+			hook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { posts.Add(1) }))
+			t.Cleanup(hook.Close)
+			w.subscribe(account.Subscription{Webhook: hook.URL})
+			w.put("a")
+			waiting, end := w.spooled(subscriptionChannel), begin(w)
+			if done, err := w.notify(t.Context(), waiting); done > 0 || err == nil || posts.Load() > 0 {
+				t.Fatalf("during %s the webhook got %d requests, and %d events left the spool: %v", name, posts.Load(), done, err)
+			}
+			must.Succeed(t, end(choice))
+			if _, err := w.notify(t.Context(), waiting); err != want || (posts.Load() > 0) != (want == nil) {
+				t.Errorf("after %s with the choice %d the webhook got %d requests: %v", name, choice, posts.Load(), err)
+			}
+		}
+	}
 }

@@ -28,7 +28,7 @@ const (
 	minOutage = 10 * time.Minute
 )
 
-var errNoURL = errors.New("a backup holds no webhook's URL: subscribe again")
+var errNoURL = errors.New("the webhook's URL has gone with a restore or a renewal of access: subscribe again")
 
 func newWebhookClient(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
 	const maxHeaderBytes = 64 << 10

@@ -3,10 +3,12 @@
 // Invariants:
 //  1. Once a change to a rule has succeeded, the former rule deletes nothing, even through a leader that has stalled.
 //  2. No step of the calendar makes anything expire early.
+//  3. A rule passes over what an import has yet to hand to clients, and what it cannot change holds up nothing else.
 package lifecycle
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -40,32 +42,46 @@ type Runner struct {
 	Servers   func(context.Context) int // Nil for one.
 	Bookmarks *Bookmarks                // Nil if a new leader is to begin every pass again.
 	Log       *slog.Logger
+
+	Publish func(Report) // If set, it is given one at each review.
+}
+
+// Report says which rules do not do their work.
+type Report struct {
+	Held    []string // The accounts that have rules which wait for an operator.
+	Stalled []string // A sentence for each other rule, in order.
 }
 
 // rule is one for a container's blobs, or for a table's entities. It is comparable.
 type rule interface {
 	ages() []time.Duration
 	describe() (deletes string, where []any)
+	subject() string
 
 	// divide returns the places at which further ranges begin, of those that can be swept side by side.
 	divide(ctx context.Context, s sweeper) ([][]byte, error)
 
 	// sweep takes one step from a place, and returns where to go on. That is empty at first and at last.
+	// After an error that is a catalog.PassedOver, the step has done all else, and the next one may follow.
 	sweep(ctx context.Context, s sweeper, from []byte) (next []byte, deleted int64, err error)
 }
 
 // sweeper is what a step works with.
 type sweeper struct {
-	containers, tables *catalog.Catalog
-	executor           partition.Executor
-	known              account.Snapshot
-	account            string
-	format             *format.Gate
+	executor partition.Executor
+	known    account.Snapshot
+	account  string
+	format   *format.Gate
+}
+
+// catalog has an empty cache, so that all its commands go by what the step knows.
+func (s sweeper) catalog(service catalog.Service) *catalog.Catalog {
+	return catalog.ForJob(service, s.known.ForJob(s.executor, s.account))
 }
 
 // placesIn returns where ranges begin among those of a name's keys that have a prefix.
-func (s sweeper) placesIn(ctx context.Context, names *catalog.Catalog, name string, prefix []byte) (places [][]byte, _ error) {
-	place, err := names.Resolve(ctx, s.account, name)
+func (s sweeper) placesIn(ctx context.Context, service catalog.Service, name string, prefix []byte) (places [][]byte, _ error) {
+	place, err := s.catalog(service).Resolve(ctx, s.account, name)
 	if err != nil {
 		return nil, err
 	}
@@ -83,15 +99,17 @@ func (r blobRule) describe() (deletes string, where []any) {
 	return "blobs", []any{"container", r.Container, "prefix", r.Prefix}
 }
 
+func (r blobRule) subject() string { return r.Container + "/" + r.Prefix }
+
 func (r blobRule) divide(ctx context.Context, s sweeper) ([][]byte, error) {
 	if r.Container == blob.FeedContainer { // Whether a file goes depends on the next.
 		return nil, nil
 	}
-	return s.placesIn(ctx, s.containers, r.Container, keys.AppendEscaped(nil, r.Prefix))
+	return s.placesIn(ctx, catalog.Containers, r.Container, keys.AppendEscaped(nil, r.Prefix))
 }
 
 func (r blobRule) sweep(ctx context.Context, s sweeper, from []byte) (next []byte, deleted int64, err error) {
-	return blob.Container{Catalog: s.containers, Account: s.account, Name: r.Container, Protections: s.known, Format: s.format}.Sweep(ctx, blob.Rule(r), from)
+	return blob.Container{Catalog: s.catalog(catalog.Containers), Account: s.account, Name: r.Container, Protections: s.known, Format: s.format}.Sweep(ctx, blob.Rule(r), from)
 }
 
 type rowRule account.RowRule
@@ -100,12 +118,14 @@ func (r rowRule) ages() []time.Duration { return []time.Duration{r.Age} }
 
 func (r rowRule) describe() (deletes string, where []any) { return "entities", []any{"table", r.Table} }
 
+func (r rowRule) subject() string { return "the table " + r.Table }
+
 func (r rowRule) divide(ctx context.Context, s sweeper) ([][]byte, error) {
-	return s.placesIn(ctx, s.tables, r.Table, nil)
+	return s.placesIn(ctx, catalog.Tables, r.Table, nil)
 }
 
 func (r rowRule) sweep(ctx context.Context, s sweeper, from []byte) (next []byte, deleted int64, err error) {
-	err = s.tables.With(ctx, s.account, r.Table, func(place *catalog.Place) (err error) {
+	err = s.catalog(catalog.Tables).With(ctx, s.account, r.Table, func(place *catalog.Place) (err error) {
 		if s.known.Version < place.Settings {
 			return account.ErrOutdated
 		}
@@ -115,11 +135,11 @@ func (r rowRule) sweep(ctx context.Context, s sweeper, from []byte) (next []byte
 	return next, deleted, err
 }
 
-func rulesOf(e account.Expiry) (rules []rule) {
-	for _, one := range e.Blobs {
+func rulesOf(jobs account.Jobs) (rules []rule) {
+	for _, one := range jobs.BlobRules {
 		rules = append(rules, blobRule(one))
 	}
-	for _, one := range e.Rows {
+	for _, one := range jobs.RowRules {
 		rules = append(rules, rowRule(one))
 	}
 	return rules
@@ -132,7 +152,7 @@ type accountRule struct {
 
 // Run begins the passes that are due, until ctx ends.
 func (l Runner) Run(ctx context.Context) {
-	s := sweeper{containers: catalog.New(catalog.Containers, l.Executor), tables: catalog.New(catalog.Tables, l.Executor), executor: l.Executor, format: l.Format}
+	s := sweeper{executor: l.Executor, format: l.Format}
 	var offset account.CalendarWatch
 	steps, passes := semaphore.NewWeighted(allSteps), map[accountRule]*pass{}
 	for wait.Sleep(ctx, reviewInterval) == nil {
@@ -144,6 +164,9 @@ func (l Runner) Run(ctx context.Context) {
 		}
 		passes = passesOf(s.known, passes)
 		l.Bookmarks.keepOnly(maps.Keys(passes))
+		if l.Publish != nil {
+			l.Publish(Report{s.known.WithHeldRules(), stalledAmong(passes)})
+		}
 		for rule, p := range passes {
 			if p.beginIfDue(s.known.RunTime()) {
 				s.account = rule.account
@@ -164,8 +187,8 @@ func (l Runner) refresh(ctx context.Context, known *account.Snapshot) error {
 // passesOf returns one for each rule, which is the earlier one if there was any.
 func passesOf(s account.Snapshot, earlier map[accountRule]*pass) map[accountRule]*pass {
 	passes := map[accountRule]*pass{}
-	for name, expiry := range s.Expiries {
-		for _, rule := range rulesOf(expiry) {
+	for name, jobs := range s.AllJobs {
+		for _, rule := range rulesOf(jobs) {
 			key := accountRule{name, rule}
 			passes[key] = earlier[key]
 			if passes[key] == nil {
@@ -174,6 +197,18 @@ func passesOf(s account.Snapshot, earlier map[accountRule]*pass) map[accountRule
 		}
 	}
 	return passes
+}
+
+// stalledAmong names only the first few.
+func stalledAmong(passes map[accountRule]*pass) (sentences []string) {
+	const most = 10
+	for _, p := range passes {
+		if obstacle := p.obstacle(); obstacle != nil {
+			sentences = append(sentences, fmt.Sprintf("The rule of %s for %s leaves data that is due: %v.", p.account, p.subject(), obstacle))
+		}
+	}
+	slices.Sort(sentences)
+	return sentences[:min(len(sentences), most)]
 }
 
 func passInterval(rule rule) time.Duration {

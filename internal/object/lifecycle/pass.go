@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"strake/internal/object/catalog"
 	"strake/internal/partition/keys"
 	"strake/internal/wait"
 )
@@ -21,6 +23,9 @@ const (
 
 	// bookmarkInterval is how much of a pass a new leader may have to repeat, besides the ranges that were under way.
 	bookmarkInterval = 10 * time.Second
+
+	// A range whose steps have failed for rangePatience is left to the next pass, which could not begin while it lasted.
+	rangePatience = 2 * time.Minute
 )
 
 // pass is one rule's way through its container or table.
@@ -33,6 +38,20 @@ type pass struct {
 	left    []keys.Interval // Of each range, in order. One that has been swept is empty.
 	deleted int64
 	savedAt time.Time
+
+	passedOver, passedOverBefore error // Why this pass, and the last one that ended, left something that was due.
+}
+
+func (p *pass) obstacle() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return cmp.Or(p.passedOver, p.passedOverBefore)
+}
+
+func (p *pass) notePassedOver(reason error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.passedOver = reason
 }
 
 func (p *pass) beginIfDue(now time.Time) bool {
@@ -67,6 +86,7 @@ func (p *pass) run(ctx context.Context, l Runner, s sweeper, steps *semaphore.We
 		l.Log.Debug("a rule cannot be applied at present", "error", err)
 		return
 	}
+	p.passedOver, p.passedOverBefore = nil, p.passedOver
 	p.dueAt = s.known.RunTime().Add(passInterval(p.rule))
 }
 
@@ -85,14 +105,21 @@ func (p *pass) sweepRanges(ctx context.Context, l Runner, s sweeper, steps *sema
 	ranges.SetLimit(servers)
 	for i, part := range slices.Clone(p.left) {
 		ranges.Go(func() error {
-			for s := s; ; {
+			for s, workedAt := s, time.Now(); ; {
 				if err := steps.Acquire(ctx, int64(allSteps/servers)); err != nil {
 					return err
 				}
 				next, deleted, err := p.step(ctx, l, &s, part.Start)
 				steps.Release(int64(allSteps / servers))
+				if err != nil && err != errRuleEnded && ctx.Err() == nil && time.Since(workedAt) >= rangePatience {
+					next, err = nil, catalog.PassedOver{Reason: err}
+				}
+				if reason, passedOver := err.(catalog.PassedOver); passedOver {
+					p.notePassedOver(reason)
+					err = nil
+				}
 				if err == nil {
-					part = rest(part, next)
+					part, workedAt = rest(part, next), time.Now()
 				}
 				p.note(l.Bookmarks, i, part, deleted)
 				if part.Empty() || err == errRuleEnded {
@@ -115,14 +142,14 @@ func rest(part keys.Interval, next []byte) keys.Interval {
 	return keys.Interval{Start: bytes.Clone(next), End: part.End}
 }
 
-var errRuleEnded = errors.New("the rule has been changed or removed")
+var errRuleEnded = errors.New("the rule is no longer in force")
 
 // step reads the accounts first. If a rule or the protection changes during it, account.Registry.Enforce ends it.
 func (p *pass) step(ctx context.Context, l Runner, s *sweeper, from []byte) (next []byte, deleted int64, err error) {
 	if err := l.refresh(ctx, &s.known); err != nil {
 		return nil, 0, err
 	}
-	if !slices.Contains(rulesOf(s.known.ExpiryOf(p.account)), p.rule) {
+	if jobs, err := s.known.JobsOf(p.account); err != nil || !slices.Contains(rulesOf(jobs), p.rule) {
 		return nil, 0, errRuleEnded
 	}
 	return p.sweep(ctx, *s, from)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/object/catalog"
 	"strake/internal/object/table/entity"
 	"strake/internal/object/table/filter"
 	"strake/internal/partition"
@@ -31,6 +32,7 @@ func (t Table) Sweep(ctx context.Context, before entity.Ticks, from []byte) (nex
 	deleting, unfailed := errgroup.WithContext(ctx)
 	deleting.SetLimit(sweepConcurrency)
 	var count atomic.Int64
+	var importing atomic.Bool
 	for left := page.Entities; len(left) > 0 && unfailed.Err() == nil; {
 		partitionKey, changes := left[0].PartitionKey, []Change(nil)
 		for ; len(left) > 0 && len(changes) < MaxChanges && bytes.Equal(left[0].PartitionKey, partitionKey); left = left[1:] {
@@ -39,10 +41,17 @@ func (t Table) Sweep(ctx context.Context, before entity.Ticks, from []byte) (nex
 		deleting.Go(func() error {
 			n, err := t.deleteUnchanged(ctx, partitionKey, changes)
 			count.Add(int64(n))
+			if err == catalog.ErrImporting {
+				importing.Store(true)
+				return nil
+			}
 			return err
 		})
 	}
 	err = errors.Join(deleting.Wait(), ctx.Err())
+	if err == nil && importing.Load() {
+		err = catalog.ErrImporting
+	}
 	return bytes.Clone(page.Next), count.Load(), err
 }
 

@@ -212,6 +212,7 @@ func (w *world) promote() {
 	w.primary.KillAll()
 	w.primary, w.secondary = w.secondary, w.primary
 	w.primary.order("site promote acme --primary-is-lost --keep-access")
+	w.primary.order("account resume acme")
 	w.secondary.Up()
 	w.primary.order("site link acme --discard --to", w.secondary.Dir)
 	w.whileWriting(w.awaitSync)

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/object/account"
+)
+
+func resumeCommand() *cobra.Command {
+	cmd := onAccounts("resume NAME", "Put an account's expiry rules in force again after a loss of data", func(cmd *cobra.Command, a accounts, args []string) error {
+		changed, err := account.ResumeRules(cmd.Context(), a.Registry, args[0])
+		return showProtection(cmd, changed, err)
+	})
+	cmd.Long = cmd.Short + `.
+
+A forced recovery, a promotion or a restore may bring back a rule that had been removed or changed.
+So the rules for blobs, for tables and for the change feed are then held, and do nothing. Read them
+with strake account protect, and remove any that you do not want. The others start at once.`
+	return cmd
+}
+
+func heldMark(held bool) string {
+	if held {
+		return " (held)"
+	}
+	return ""
+}
+
+// warnOfHeldRules follows a command that may have held some. If it cannot read them, the status still tells.
+func warnOfHeldRules(cmd *cobra.Command, client *admin.Client) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), 2*time.Second)
+	defer cancel()
+	s, _ := account.Load(ctx, client.Executor(ctx), account.Snapshot{})
+	if text, next := admin.DescribeHeldRules(s.WithHeldRules()); text != "" {
+		newProgress(cmd).say("%s %s", text, next)
+	}
+}
