@@ -19,6 +19,7 @@ import (
 	"strake/internal/object/objecttest"
 	"strake/internal/object/replication"
 	"strake/internal/object/table"
+	"strake/internal/object/table/filter"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -71,7 +72,7 @@ func (w *ruled) expectLeft(when string, want int) {
 	w.Helper()
 	w.store.Advance(time.Hour / passesPerAge)
 	time.Sleep(4 * reviewInterval)
-	rows := must.Get(w.rows().Query(w.Context(), table.Query{Limit: 10})).Entities
+	rows := must.Get(w.rows().Query(w.Context(), table.Query{Filter: must.Get(filter.Parse(nil)), Limit: 10})).Entities
 	if left := count(w.T, w.scans, &blob.Listing{}) + count(w.T, w.feed, &blob.Listing{}) + len(rows); left != want {
 		w.Fatalf("%s, %d blobs and rows are left, want %d", when, left, want)
 	}
