@@ -203,6 +203,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [one-home-for-keys](one-home-for-keys.md) | An account's row has its keys. A file only seeds them, and one that disagrees stops its node. |
 | [sign-in](sign-in.md) | Roles lie in the account's row and are revoked as keys are, and the cluster stores each issuer's keys. |
 | [closed-accounts](closed-accounts.md) | A loss closes every account until an operator has kept or renewed its access, and front-ends remember nothing. |
+| [background-jobs](background-jobs.md) | Every job that acts on an account asks one gate, and rules wait for an operator after a loss. |
 | [client-certificates](client-certificates.md) | Clients trust a second authority, and are shown certificates of seven days that coordinators issue. |
 
 ## Running it for years

@@ -42,11 +42,12 @@ import (
 // Application returns all that a partition server runs. Its collector reads other ranges through executor.
 func Application(executor partition.Executor) partition.Application {
 	departures := &blob.Departures{Renames: blob.RenameLog{Executor: executor}, MayResume: site.MayResume(executor)}
+	purges := &account.Purges{Executor: executor}
 	return partition.Application{
 		Commands: slices.Concat(
 			account.Commands(), settings.Commands(), catalog.Commands(), table.Commands(), queue.Commands(), blob.Commands(), ingest.Commands(),
 			tagindex.Commands(), events.Commands(), site.Commands(), halt.Commands()),
-		Expire: func(tx partition.Tx, key []byte) error { return expire(tx, key, departures) },
+		Expire: func(tx partition.Tx, key []byte) error { return expire(tx, key, departures, purges) },
 		Drains: events.Drains, Cool: blob.NewCoolRows,
 	}
 }
@@ -75,7 +76,7 @@ func ShiftTimers(key []byte, row partition.Row, shift time.Duration) (_ []byte, 
 	return key, shifted, err
 }
 
-func expire(tx partition.Tx, key []byte, departures *blob.Departures) error {
+func expire(tx partition.Tx, key []byte, departures *blob.Departures, purges *account.Purges) error {
 	switch service, named := serviceOf(key); {
 	case partition.IsEntryKey(key):
 		return site.ExpireMark(tx, key)
@@ -84,13 +85,13 @@ func expire(tx partition.Tx, key []byte, departures *blob.Departures) error {
 	case service == "queue":
 		return queue.Expire(tx, key)
 	case !named:
-		return catalog.Expire(tx, key)
+		return purges.Run(tx, key, catalog.Expire)
 	case service == "blob" && tagindex.IsEntry(key):
 		return tagindex.Expire(tx, key)
 	case service == "blob" && blob.IsDeparture(key):
 		return departures.Expire(tx, key)
 	case service == "blob":
-		return blob.Expire(tx, key)
+		return purges.Run(tx, key, blob.Expire)
 	case service == "events":
 		return events.Expire(tx, key)
 	}

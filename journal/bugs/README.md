@@ -123,6 +123,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [unseen-pause](unseen-pause.md) | A pause of every machine went unseen, though their wall clocks showed it. | fixed |
 | [lagging-owner-ends-timeout](lagging-owner-ends-timeout.md) | Behind a link that was slow one way, a hidden message was delivered again early. | fixed |
 | [expiry-deletes-eight](expiry-deletes-eight.md) | An expiry rule deleted eight blobs at a time in the whole cluster, and a new leader began again. | fixed |
+| [removed-rule-returns](removed-rule-returns.md) | A recovery brought back a removed rule, which deleted blobs. | fixed |
+| [cooling-stops-expiry](cooling-stops-expiry.md) | A rule stopped deleting just when the cluster was full. | fixed |
 
 ## Overload, memory, quotas and space
 
@@ -269,6 +271,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` could take a plain blob `a` from before format 8. | fixed |
 | [exclusive-retry-refused](exclusive-retry-refused.md) | The retry of an interrupted rename with `If-None-Match: *` got 409, and the rename was then finished. | fixed |
 | [create-only-retry-refused](create-only-retry-refused.md) | The retry of a file's rename got 403 if its signature could not replace files, though the rename had begun. | fixed |
+| [cooling-strands-rename](cooling-strands-rename.md) | A rule's change of tier stopped a rename for good. | fixed |
 
 ## Events and the change feed
 
@@ -281,6 +284,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [feed-misses-history](feed-misses-history.md) | Snapshots were deleted and undeleted with no record in the change feed. | fixed |
 | [finished-rename-events](finished-rename-events.md) | The events of a rename that was finished later called it a copy and a delete. | fixed |
 | [feed-repeats-change](feed-repeats-change.md) | The change feed had a change twice after a failure of over an hour, or after a restore. | fixed |
+| [withdrawn-webhook-served](withdrawn-webhook-served.md) | A withdrawn webhook got the events of a closed account. | fixed |
 
 ## Keys, tokens and access
 
@@ -382,6 +386,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [alias-blocks-import](alias-blocks-import.md) | An import never copied the blob `/a` beside the Data Lake path `a`. | fixed |
 | [small-blocks-fail-import](small-blocks-fail-import.md) | A final import failed on a blob of very many small blocks. | fixed |
 | [copy-lowers-metadata](copy-lowers-metadata.md) | A copy from outside put the names of metadata in lower case. | fixed |
+| [cooling-blocks-import](cooling-blocks-import.md) | A rule kept an import from catching up. | fixed |
 
 ## Backups and restores
 

@@ -112,6 +112,13 @@ func (a *Authorizer) Ready() bool {
 // Accounts returns the names of the accounts, as last seen.
 func (a *Authorizer) Accounts() []string { return a.directory.current.Load().names }
 
+// AdmitsJobs reports whether background jobs may act on an account, as last seen.
+func (a *Authorizer) AdmitsJobs(account string) bool {
+	v := a.directory.current.Load()
+	_, err := v.snapshot.JobsOf(account)
+	return v.isUsable() && err == nil
+}
+
 // Full returns the accounts that hold more than they may, as last seen. The map is read-only.
 func (a *Authorizer) Full() map[string]bool { return a.directory.current.Load().full }
 

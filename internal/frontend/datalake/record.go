@@ -59,10 +59,10 @@ func (p *plan) move(writtenAt blob.Ticks) {
 	p.movesUpTo = max(p.movesUpTo, writtenAt)
 }
 
-func (p *plan) replace(name string, existing *blob.Properties) {
+func (p *plan) replace(path blob.Ref, existing *blob.Properties) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.replaces = append(p.replaces, existing.Fingerprint(name))
+	p.replaces = append(p.replaces, existing.Fingerprint(path.Name, path.Container.Format))
 }
 
 // record stores what another front-end needs to finish the rename, and leaves its claims.

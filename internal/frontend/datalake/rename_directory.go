@@ -227,7 +227,7 @@ func (n *renaming) checkArrival(path blob.Ref, seen sighting) error {
 	case existing.Type != seen.blobType:
 		return rest.Fail("InvalidBlobType", "")
 	}
-	n.plan.replace(to.Name, &existing.Properties)
+	n.plan.replace(to, &existing.Properties)
 	return n.checkMutable(to, &existing.Properties)
 }
 

@@ -71,7 +71,7 @@ func (s *Service) FinishRenames(ctx context.Context, log *slog.Logger) {
 // finish makes one attempt at a rename, unless another front-end has taken it. A record that stays is soon due again.
 func (s *Service) finish(life *background, id string, log *slog.Logger) {
 	record, err := s.renames.Take(life.Context(), id)
-	if record == nil || err != nil {
+	if record == nil || err != nil || !s.blobs.Auth.AdmitsJobs(record.Account) {
 		return
 	}
 	if record.Kind == blob.MoreReplaced || record.IsHalf() {

@@ -146,7 +146,7 @@ func TestAMergeThatReplacesVeryManyFilesIsFinished(t *testing.T) {
 func TestAPlanKeepsEveryFileThatIsToBeReplaced(t *testing.T) {
 	var p plan
 	for range blob.MaxReplaced + 1 {
-		p.replace("name", &blob.Properties{})
+		p.replace(blob.Ref{Name: "name"}, &blob.Properties{})
 	}
 	if len(p.replaces) <= blob.MaxReplaced {
 		t.Errorf("it has %d", len(p.replaces))

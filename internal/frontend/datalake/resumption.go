@@ -29,8 +29,11 @@ func hasBegun(r *blob.Rename, destination *found) bool {
 
 // isNew reports whether a file in a blob's new place is any other than one that the rename set out to replace.
 func (r *resumption) isNew(m *mover, existing *found) bool {
-	_, listed := slices.BinarySearch(r.Replaces, existing.Fingerprint(m.to.Name))
-	return existing.kind == file && !listed
+	fingerprints := existing.Fingerprints(m.to.Name)
+	return existing.kind == file && !slices.ContainsFunc(fingerprints[:], func(fingerprint uint64) bool {
+		_, listed := slices.BinarySearch(r.Replaces, fingerprint)
+		return listed
+	})
 }
 
 // hasDelivered reports whether the rename has copied the blob as it is now, whatever has been done to the copy since.

@@ -173,6 +173,7 @@ var deleteIdleCommand = define(partition.Command{Op: 0xe0, Name: "blob.delete-id
 	})
 
 // coolCommand leaves a blob that has been given a cool tier meanwhile, which may be another.
+// It does not move ChangedAt, by which a rename tells what a client has written since it began.
 var coolCommand = define(partition.Command{Op: 0xed, Name: "blob.cool", Effect: partition.Writes},
 	func(b *rows, k *Conditions) (none, error) {
 		h, err := b.labelable(&target{Conditions: *k})

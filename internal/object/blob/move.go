@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -80,10 +81,13 @@ func (m *Movable) DropPieces() error {
 type Delivery struct {
 	Digest  string
 	Format7 string // As a rename stored it that began at format 7 or earlier.
+	other   string // As it is stored at format 10 if the cluster has an earlier one, and else at format 9.
 }
 
 // Is reports whether a digest is that delivery's.
-func (d Delivery) Is(digest string) bool { return digest == d.Digest || digest == d.Format7 }
+func (d Delivery) Is(digest string) bool {
+	return digest == d.Digest || digest == d.Format7 || digest == d.other
+}
 
 // DeliveryTo is the same for every part. The displacement is that of the rename's record, if a restore has stored that.
 func (m *Movable) DeliveryTo(from, to Ref, d Displacement) Delivery {
@@ -104,7 +108,18 @@ func (m *Movable) DeliveryTo(from, to Ref, d Displacement) Delivery {
 
 	// The digest leaves out what a restore may change.
 	p.modifiedOffset, p.Immutability.ends = 0, 0
-	return Delivery{digest("", ""), format7}
+	format9 := digest("", "")
+
+	// From format 10 it also leaves out what a rule may change. A client's change of tier shows in ChangedAt.
+	tierless := format9
+	if p.Tier != "" || p.TierChanged != 0 {
+		p.Tier, p.TierChanged = "", 0
+		tierless = digest("", "")
+	}
+	if to.Container.Format.AtLeast(format.V10) {
+		return Delivery{tierless, format7, format9}
+	}
+	return Delivery{format9, format7, tierless}
 }
 
 // Delivering returns a Ref whose Put gives the new blob's Origin that delivery.

@@ -3,6 +3,8 @@ package blob
 import (
 	"crypto/sha256"
 	"encoding/binary"
+
+	"strake/internal/format"
 )
 
 // A precondition is what a request of several commands has read of a blob, and relies on when it writes.
@@ -36,10 +38,27 @@ func stateOf(p *Properties) string {
 	return string(c.out)
 }
 
-// Fingerprint tells the blob with this name, in this state, from any other.
-func (p *Properties) Fingerprint(name string) uint64 {
-	digest := sha256.Sum256([]byte(stateOf(p) + name))
-	return binary.BigEndian.Uint64(digest[:])
+// Fingerprint tells the blob with this name, in this state, from any other. From format 10 a rule's change of tier leaves it as it is.
+func (p *Properties) Fingerprint(name string, gate *format.Gate) uint64 {
+	if gate.AtLeast(format.V10) {
+		return p.Fingerprints(name)[1]
+	}
+	return p.Fingerprints(name)[0]
+}
+
+// Fingerprints are those of before format 10, and from then on. They are the same for a blob that has no tier, and has not been relabelled.
+func (p *Properties) Fingerprints(name string) [2]uint64 {
+	sum := func(state string) uint64 {
+		digest := sha256.Sum256([]byte(state + name))
+		return binary.BigEndian.Uint64(digest[:])
+	}
+	tierless := *p
+	tierless.Tier = ""
+	c := codec{out: []byte(stateOf(&tierless))}
+	if p.relabelledAfter != 0 { // A client's change of tier shows here.
+		number(&c, &tierless.relabelledAfter)
+	}
+	return [2]uint64{sum(stateOf(p)), sum(string(c.out))}
 }
 
 // IfSame returns a Ref whose writes are refused with Changed unless the blob is the one that

@@ -79,7 +79,7 @@ type Deletion struct {
 	Moved bool // The blob has been copied to another name. A backup must not miss both.
 
 	// The command says this, and not its arguments.
-	ifIdle bool // The blob must have no uncommitted blocks.
+	ifIdle bool // The blob must have no uncommitted blocks, and be no directory that a rename has claimed.
 }
 
 func (a *Deletion) code(c *codec) {
@@ -147,6 +147,11 @@ func (b *rows) deleteBlob(a *Deletion, reply *deleted) error {
 	}
 	if a.ifIdle {
 		if s, err := b.stages.stage(); err != nil || s.blocks > 0 {
+			return cmp.Or(err, errCondition)
+		}
+	}
+	if a.ifIdle && h.Size == 0 { // It may be a rename's destination, without which that would seem never to have begun.
+		if ids, err := b.loadClaims(); err != nil || len(ids) > 0 {
 			return cmp.Or(err, errCondition)
 		}
 	}

@@ -169,12 +169,12 @@ var setTierCommand = define(partition.Command{Op: 0x4a, Name: "blob.set-tier", E
 			return "", errArchived
 		}
 		previous := h.Tier
+		b.noteRelabelled(&h.Properties)
 		return previous, changeTier(b, h, a.tier)
 	})
 
 func changeTier(b *rows, h *head, tier Tier) (err error) {
 	h.Tier, h.TierChanged = tier, b.now
-	b.noteRelabelled(&h.Properties)
 	b.save(h)
 	b.announce(TierChanged, "SetBlobTier", h)
 	if tier.isCool() && h.tailFrom > 0 { // The collector looks at a range only after a write that has read spans, and this head may have none.

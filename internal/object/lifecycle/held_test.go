@@ -42,6 +42,7 @@ var insertion = table.Change{Action: table.Replace, Condition: table.IfAbsent}
 func newRuled(t *testing.T) *ruled {
 	w, ctx := &ruled{T: t}, t.Context()
 	w.store, w.Registry = newRegistry()
+	settleCalendar(t, w.store)
 	w.scans = blob.Container{Catalog: catalog.New(catalog.Containers, w.store), Account: "acme", Name: "scans"}
 	w.feed = blob.Container{Catalog: w.scans.Catalog, Account: "acme", Name: blob.FeedContainer}
 	must.Get(w.Create(ctx, "acme"))
@@ -257,7 +258,7 @@ func TestARangeThatKeepsFailingHoldsUpNoOther(t *testing.T) {
 			}
 			return nil
 		}})
-		time.Sleep(rangePatience)
+		time.Sleep(rangeTimeout)
 		w.expectLeft("beside a lost range", 1+lastOfTheFeed)
 		if stalled := fmt.Sprint(w.report.Load().Stalled); !strings.Contains(stalled, "the range is lost") {
 			t.Errorf("the report is %s", stalled)

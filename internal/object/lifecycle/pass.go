@@ -24,8 +24,8 @@ const (
 	// bookmarkInterval is how much of a pass a new leader may have to repeat, besides the ranges that were under way.
 	bookmarkInterval = 10 * time.Second
 
-	// A range whose steps have failed for rangePatience is left to the next pass, which could not begin while it lasted.
-	rangePatience = 2 * time.Minute
+	// A range whose steps have failed for rangeTimeout is left to the next pass, which could not begin while it lasted.
+	rangeTimeout = 2 * time.Minute
 )
 
 // pass is one rule's way through its container or table.
@@ -111,7 +111,7 @@ func (p *pass) sweepRanges(ctx context.Context, l Runner, s sweeper, steps *sema
 				}
 				next, deleted, err := p.step(ctx, l, &s, part.Start)
 				steps.Release(int64(allSteps / servers))
-				if err != nil && err != errRuleEnded && ctx.Err() == nil && time.Since(workedAt) >= rangePatience {
+				if err != nil && err != errRuleEnded && ctx.Err() == nil && time.Since(workedAt) >= rangeTimeout {
 					next, err = nil, catalog.PassedOver{Reason: err}
 				}
 				if reason, passedOver := err.(catalog.PassedOver); passedOver {

@@ -27,15 +27,20 @@ type tracking struct {
 	g     account.Registry
 }
 
+// settleCalendar has an earlier leader see the offset that the store begins with for long enough.
+func settleCalendar(t *testing.T, store *objecttest.Store) {
+	var earlierLeader account.CalendarWatch
+	for range 2 {
+		time.Sleep(time.Minute)
+		must.Succeed(t, earlierLeader.Review(t.Context(), store, must.Get(account.Load(t.Context(), store, account.Snapshot{}))))
+	}
+}
+
 func withTracking(t *testing.T, test func(tracking)) {
 	synctest.Test(t, func(t *testing.T) {
 		store, g := newRegistry()
 		k := tracking{t, store, g}
-		var earlierLeader account.CalendarWatch // It sees the offset that the store begins with for long enough.
-		for range 2 {
-			time.Sleep(time.Minute)
-			must.Succeed(t, earlierLeader.Review(t.Context(), store, must.Get(account.Load(t.Context(), store, account.Snapshot{}))))
-		}
+		settleCalendar(t, store)
 		must.Get(g.Create(t.Context(), "acme"))
 		for _, name := range []string{"Tracking", "Tracking2"} {
 			must.Get(catalog.New(catalog.Tables, store).Create(t.Context(), "acme", catalog.Entry{Name: name}))
