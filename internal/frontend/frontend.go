@@ -113,7 +113,7 @@ func (f *Frontend) Serve(ctx context.Context, listeners Listeners) error {
 	}
 	group.Go(func() error { f.auth.Run(ctx); return nil })
 	group.Go(func() error { f.resumeInterrupted(ctx); return nil })
-	group.Go(func() error { f.indexer.Run(ctx, f.auth.Accounts, f.auth.AdmitsJobs); return nil })
+	group.Go(func() error { f.indexer.Run(ctx, f.accountsForJobs); return nil })
 	group.Go(func() error { f.packer.Run(ctx); return nil })
 	group.Go(func() error { f.lake.FinishRenames(ctx, f.config.Log); return nil })
 	return group.Wait()

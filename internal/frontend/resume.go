@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"strake/internal/object/settings"
@@ -31,4 +32,8 @@ func (f *Frontend) resumeInterrupted(ctx context.Context) {
 			f.config.Log.Debug("cannot resume interrupted changes at present", "account", name, "error", err)
 		}
 	}
+}
+
+func (f *Frontend) accountsForJobs() []string {
+	return slices.DeleteFunc(slices.Clone(f.auth.Accounts()), func(name string) bool { return !f.auth.AdmitsJobs(name) })
 }

@@ -69,8 +69,8 @@ func (x *Indexer) Notice(s *Search) {
 	}
 }
 
-// Run works until ctx ends. It passes over the turn of an account that admits no jobs.
-func (x *Indexer) Run(ctx context.Context, accounts func() []string, admitsJobs func(account string) bool) {
+// Run works until ctx ends.
+func (x *Indexer) Run(ctx context.Context, accounts func() []string) {
 	ticker := time.NewTicker(indexerInterval)
 	defer ticker.Stop()
 	for next := rand.Uint32(); ; {
@@ -80,7 +80,7 @@ func (x *Indexer) Run(ctx context.Context, accounts func() []string, admitsJobs 
 			return
 		case <-ticker.C:
 			next++
-			if all := accounts(); len(all) > 0 && admitsJobs(all[next%uint32(len(all))]) {
+			if all := accounts(); len(all) > 0 {
 				err = x.tend(ctx, all[next%uint32(len(all))], takeIfDue)
 			}
 		case hint := <-x.hints:
