@@ -63,6 +63,7 @@ func awaitReopened(cmd *cobra.Command, client *admin.Client, d account.Decision,
 
 // concludeReopening is for accounts that are open again. It brings the cluster's description up to date too.
 func concludeReopening(cmd *cobra.Command, client *admin.Client, s account.Snapshot, names []string) accessOutcome {
+	warnOfHeldRules(cmd, s)
 	renewed, kept := s.SortByReopening(names)
 	if own := client.Cluster.Account; slices.Contains(renewed, own) || slices.Contains(kept, own) && hasForgottenKeys(client) {
 		recordOwnKeys(cmd, client)

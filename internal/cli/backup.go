@@ -160,7 +160,7 @@ func restoreBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer warnOfHeldRules(cmd, client)
+		warnOfHeldRules(cmd, readForWarning(cmd, client))
 		return report(cmd, restored, "Restored %s from backup %s.%s", cmp.Or(only.As, "everything"), restored.ID, describeNextSteps(restored, only))
 	})
 }

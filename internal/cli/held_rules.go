@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,12 +29,17 @@ func heldMark(held bool) string {
 	return ""
 }
 
-// warnOfHeldRules follows a command that may have held some. If it cannot read them, the status still tells.
-func warnOfHeldRules(cmd *cobra.Command, client *admin.Client) {
-	ctx, cancel := context.WithTimeout(cmd.Context(), 2*time.Second)
-	defer cancel()
-	s, _ := account.Load(ctx, client.Executor(ctx), account.Snapshot{})
+// warnOfHeldRules follows a command that may have held some.
+func warnOfHeldRules(cmd *cobra.Command, s account.Snapshot) {
 	if text, next := admin.DescribeHeldRules(s.WithHeldRules()); text != "" {
 		newProgress(cmd).say("%s %s", text, next)
 	}
+}
+
+// readForWarning returns no accounts if it cannot read them soon. The status still tells.
+func readForWarning(cmd *cobra.Command, client *admin.Client) account.Snapshot {
+	ctx, cancel := context.WithTimeout(cmd.Context(), reopenWait)
+	defer cancel()
+	s, _ := account.Load(ctx, client.Executor(ctx), account.Snapshot{})
+	return s
 }

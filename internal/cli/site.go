@@ -167,7 +167,7 @@ func promote(cmd *cobra.Command, a accounts, name string, choice account.Choice,
 	} else if here.RenewAccess {
 		newProgress(cmd).say("Access has been renewed. strake account keys %s shows the new keys.", name)
 	}
-	warnOfHeldRules(cmd, a.client)
+	warnOfHeldRules(cmd, readForWarning(cmd, a.client))
 	return nil
 }
 

@@ -79,14 +79,11 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 	var previous *expired
 	_, err = list(func(e *Entry) {
 		var due *expired
-		if rule.expires(&e.Status) {
-			due = &expired{Ref{Container: t, Name: string(e.Name)}, e.Modified, false}
+		if deletes, cools := rule.expires(&e.Status), rule.cools(&e.Status); deletes || cools {
+			due = &expired{Ref{Container: t, Name: string(e.Name)}, e.Modified, deletes, cools}
 			if e.Superseded != 0 {
 				due.Version = e.Version
 			}
-		}
-		if due == nil && rule.cools(&e.Status) {
-			due = &expired{Ref{Container: t, Name: string(e.Name)}, e.Modified, true}
 		}
 		if t.Name == FeedContainer {
 			due, previous = previous, due
@@ -101,7 +98,7 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 			if err := unfailed.Err(); err != nil {
 				return err
 			}
-			err := due.apply(ctx)
+			isDeleted, err := due.apply(ctx)
 			if rpc.CodeOf(err) == rpc.Full { // The deletes are what makes room.
 				err = catalog.PassedOver{Reason: err}
 			}
@@ -110,7 +107,7 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 				return nil
 			} else if _, refused := errors.AsType[*partition.Refusal](err); refused {
 				return nil
-			} else if err == nil && !due.stays {
+			} else if isDeleted {
 				count.Add(1)
 			}
 			return err
@@ -151,18 +148,24 @@ var listDueCommand = &partition.Command{Op: 0xe8, Name: "blob.list-due", Effect:
 type expired struct {
 	Ref
 	modified Ticks
-	stays    bool // It is only to be cooled.
+
+	deletes, cools bool
 }
 
-func (e *expired) apply(ctx context.Context) error {
-	if e.stays {
-		return e.call(ctx, coolCommand, &Conditions{IfMatch: string(e.modified.AppendETag(nil))}, nil, &none{})
+// apply cools a blob that is due for both if its delete is refused, since that one may stay for years.
+func (e *expired) apply(ctx context.Context) (isDeleted bool, err error) {
+	unchanged := Conditions{IfMatch: string(e.modified.AppendETag(nil))}
+	if e.deletes {
+		command := deleteCommand
+		if e.Version == 0 {
+			command = deleteIdleCommand
+		}
+		err = e.call(ctx, command, &Deletion{Conditions: unchanged}, nil, &deleted{})
+		if _, refused := errors.AsType[*partition.Refusal](err); !refused || !e.cools {
+			return err == nil, err
+		}
 	}
-	command := deleteCommand
-	if e.Version == 0 {
-		command = deleteIdleCommand
-	}
-	return e.call(ctx, command, &Deletion{Conditions: Conditions{IfMatch: string(e.modified.AppendETag(nil))}}, nil, &deleted{})
+	return false, e.call(ctx, coolCommand, &unchanged, nil, &none{})
 }
 
 var deleteIdleCommand = define(partition.Command{Op: 0xe0, Name: "blob.delete-idle", Effect: partition.Deletes},
@@ -173,11 +176,15 @@ var deleteIdleCommand = define(partition.Command{Op: 0xe0, Name: "blob.delete-id
 	})
 
 // coolCommand leaves a blob that has been given a cool tier meanwhile, which may be another.
-// It does not move ChangedAt, by which a rename tells what a client has written since it began.
+// It does not move ChangedAt, by which a rename tells what a client has written since it began. Nor does it heed a lease, which is among clients.
 var coolCommand = define(partition.Command{Op: 0xed, Name: "blob.cool", Effect: partition.Writes},
 	func(b *rows, k *Conditions) (none, error) {
-		h, err := b.labelable(&target{Conditions: *k})
+		b.lock()
+		h, err := b.head(0)
 		if err != nil || h.Tier.isCool() {
+			return none{}, err
+		}
+		if err := k.check(h.Modified, h.Tags); err != nil {
 			return none{}, err
 		}
 		return none{}, changeTier(b, h, Cool)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"strake/internal/object/access"
+	"strake/test/must"
 )
 
 func (f *fixture) sweepLeaves(want ...string) {
@@ -41,4 +42,23 @@ func TestAFileOfTheFeedIsKeptUntilItsSuccessorIsOld(t *testing.T) {
 	f.sweepLeaves("log/1", "log/2")
 	f.store.Advance(keep)
 	f.sweepLeaves("log/2")
+}
+
+func TestARuleCoolsWhatItMayNotDelete(t *testing.T) {
+	for name, protect := range map[string]func(*fixture){
+		"a snapshot": func(f *fixture) { f.ok(f.ref.Snapshot(f.Context(), nil, Conditions{})) },
+		"a hold":     func(f *fixture) { f.ok(nil, f.ref.SetLegalHold(f.Context(), 0, Held, Conditions{})) },
+		"a lease": func(f *fixture) {
+			f.ok(f.ref.Lease(f.Context(), LeaseRequest{Action: Acquire, Proposed: "holder"}, Conditions{}))
+		},
+	} {
+		f := newFixture(t)
+		f.write("old")
+		protect(f)
+		f.store.Advance(keep)
+		_, deleted, err := f.ref.Container.Sweep(t.Context(), Rule{BlobAge: keep, CoolAge: keep}, nil)
+		if tier := must.Get(f.ref.Stat(t.Context(), 0, Conditions{})).Tier; err != nil || deleted != 0 || tier != Cool {
+			t.Errorf("with %s the tier is %q, and %d are deleted: %v", name, tier, deleted, err)
+		}
+	}
 }
