@@ -14,13 +14,15 @@ A client's request passes a front-end, which knows that an account is closed. A 
 | Expiry of blobs, versions and rows, cooling, and the feed's trimming | the leader | Each step asks the gate. Its commands carry the version that it saw, so no range runs one after a later loss. |
 | Delivery to queues, webhooks and the feed | the spool's owner | Each batch asks the gate. The events wait. |
 | Closing the feed's segments, and raising the spools' horizons | the leader | The gate gives the list of accounts. |
-| The purge of soft-deleted blobs, versions and containers, and of uncommitted blocks | each range's collector | It waits while the account is closed. In a cluster that has never had a loss it asks nothing. |
+| The purge of soft-deleted blobs, versions and containers, and of uncommitted blocks | each range's collector | It waits while the account is closed. In a cluster that has never had a loss it asks nothing. After one, a server's first purge fails, and has the accounts read. |
 | Finishing renames, and the upkeep of tag indexes | each front-end | They ask the gate of the front-end's copy of the accounts. |
 | Forwarding changes to spools | the blob's owner | It is not held back. It reads no setting, and nothing leaves the account. |
 | Finishing revocations, and deletes that have been marked | the leader and the front-ends | They are not held back. The first only takes access away, and the second can no longer be undone by anybody. |
 | The marks of quotas | the leader | They are not held back. They destroy nothing, and must be right when the account opens. |
 | The expiry of messages | each range's collector | It is not held back. A message that has expired can no longer be seen, whether or not its row has gone. |
 | Packing an append blob | a front-end | A client's request sets it off, and it changes nothing that can be seen. |
+
+The purge first asked for the least version before it took its locks. The fake store of the unit tests allowed that and a real range does not, so nothing was purged at all. A test of real processes caught it, and the fake now refuses it too.
 
 A restore needs no state here. What it loads lies in staged generations, which no rule can name, and its marks keep the collector off.
 

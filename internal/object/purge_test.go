@@ -1,6 +1,7 @@
 package object
 
 import (
+	"crypto/rand"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,17 +26,17 @@ func TestNothingIsPurgedFromAClosedAccount(t *testing.T) {
 		must.Get(file.Put(ctx, &blob.Creation{}))
 		must.Succeed(t, file.Delete(ctx, &blob.Deletion{}))
 		must.Succeed(t, old.Delete(ctx, blob.Conditions{}))
+		must.Get(account.Registry{Executor: accounts, Random: rand.Reader}.Create(ctx, "acme"))
 		data.Advance(2 * time.Hour)
 
 		expire := Application(accounts).Expire
 		keptAfterCollection := func() (kept int) {
-			time.Sleep(time.Minute)
-			must.Succeed(t, data.Collect(func(tx partition.Tx, key []byte) error {
-				if expire(tx, key) != nil {
-					t.Logf("%q stays", key)
+			for range 2 { // The first attempt after a loss only has the accounts read.
+				for _, skipped := range []int{0, 1} { // The store stops at the first failure.
+					time.Sleep(time.Minute)
+					t.Log(data.Collect(expire, func() bool { skipped--; return skipped >= 0 }))
 				}
-				return nil
-			}, func() bool { return false }))
+			}
 			must.Get(scans.List(ctx, &blob.Listing{Deleted: true, Limit: 10}, func(*blob.Entry) { kept++ }))
 			entries, _, err := scans.Catalog.ListAll(ctx, "acme", "old", "", 10)
 			must.Succeed(t, err)

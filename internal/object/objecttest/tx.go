@@ -179,7 +179,10 @@ func (t *tx) Assignment() partition.Assignment {
 
 func (t *tx) Format() *format.Gate { return t.store.Format }
 
-func (t *tx) LeastVersion() uint64 { return t.store.LeastVersion.Load() }
+func (t *tx) LeastVersion() uint64 {
+	t.read = true
+	return t.store.LeastVersion.Load()
+}
 
 func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 	if t.locked || len(data) > partition.MaxBlobBytes {
