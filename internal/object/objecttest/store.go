@@ -259,10 +259,10 @@ func (s *Store) run(ctx context.Context, command *partition.Command, request par
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := &tx{ctx: ctx, store: s, in: s.rangeOf(request.Key), effect: command.Effect, tenant: string(keys.Tenant(keys.Boundary(request.Key)))}
-	if v := request.Guard.Version; v < t.in.minVersions[request.Guard.Scope] || v != 0 && v < t.LeastVersion() {
+	if v := request.Guard.Version; v < t.in.minVersions[request.Guard.Scope] || v != 0 && v < s.LeastVersion.Load() {
 		return nil, rpc.Errorf(rpc.Stale, "the guard is below the floor")
 	}
-	if err := request.CheckCredentials(func(c partition.Guard) bool { return c.Version >= t.in.minVersions[c.Scope] }, t.LeastVersion()); err != nil {
+	if err := request.CheckCredentials(func(c partition.Guard) bool { return c.Version >= t.in.minVersions[c.Scope] }, s.LeastVersion.Load()); err != nil {
 		return nil, err
 	}
 	if command.Name == "ingest.write" || command.Name == "site.apply" { // They bring discarded keys back, so an owner would have them come again after a checkpoint.
