@@ -11,7 +11,7 @@ Format 9 was still open when those changes were made. They rewrote its sample, r
 ## Fix
 
 The released sample is back, and the changelog has a step for the setting. The pinned CBOR differs only by fields that 0.9.0 ignores.
-Two harmful changes have files of their own: [doubted blocks](), and [the meaning of `state_dir`](state-dir-hides-data.md). [Format 10](../format-10.md) says how the upgrade works.
+Two harmful changes have files of their own: [doubted blocks](short-block.md), and [the meaning of `state_dir`](state-dir-hides-data.md). [Format 10](../format-10.md) says how the upgrade works.
 
 ## Tests
 
