@@ -37,6 +37,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [erasure-coding](erasure-coding.md) | Sealed blob extents become Reed-Solomon fragments, and nothing is recorded of them until they are proved. |
 | [hard-disks](hard-disks.md) | Sealed blob extents move to hard disks by ordinary copies, by age and by tier. |
 | [encryption](encryption.md) | The stream client encrypts with keys that come with an extent's location, so only coordinators have the master key. |
+| [key-shares](key-shares.md) | Each coordinator stores only a share of the master key, so that a machine with one disk does not give its data away. |
 | [sharing-the-disk](sharing-the-disk.md) | Bulk writes and deletions go in small steps, so that the journal's syncs do not queue behind them. **Replaced** by [disk-scheduler](disk-scheduler.md). |
 | [disk-scheduler](disk-scheduler.md) | One scheduler for each disk admits background work within a budget, which it finds by pausing to see how quick syncs can be. |
 | [swamped-disks](swamped-disks.md) | The slowest writes come in a few seconds in which the disk falls behind. Delaying blobs did not help, and group commits are now larger while disks are slow. |

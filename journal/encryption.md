@@ -46,7 +46,7 @@ The key was to lie on no data disk. But a node must run from its folder and the 
 | --- | --- |
 | Have `init` write an absolute `data_dir` | Scripts for 0.8.0 expect the data in the folder, and two clusters on one machine would share a directory. |
 | Refuse a key on the file system of the data | It stops every machine with one disk, and every cluster that is tried on one machine. |
-| Give each coordinator only a share of the key, of which a majority makes the whole | This alone would protect a machine with one disk and no key service. But no coordinator could lead before it had asked the others, and a rotation, a replacement and a rebuild would each need a rule for shares. The folder's other secrets would stay on the disk. It was not built. |
+| Give each coordinator only a share of the key, of which a majority makes the whole | This alone would protect a machine with one disk and no key service. But no coordinator could lead before it had asked the others, and a rotation, a replacement and a rebuild would each need a rule for shares. The folder's other secrets would stay on the disk. It was [built later](key-shares.md), when the rest had proved too little. |
 | Move only the key, as a systemd credential | That is a copy made at the start, so a rotation would need a restart. The first account's keys would stay among the data. |
 | Have the unit give `--data-dir` | It would silently override an operator's own `data_dir`, and the node would write its access log in `/etc`. |
 | Start a relative `data_dir` from `--state-dir` | Built, and undone: it [hid the data](bugs/state-dir-hides-data.md) of nodes that had that setting. |

@@ -85,6 +85,6 @@ func exposedKeys(s *Status) []Cause {
 	return []Cause{{
 		Code: "master-key-exposed", Level: Healthy,
 		Text: sentence(files, "The master key lies on a data disk, in %s."+harm, "The master key lies on data disks, in %s."+harm),
-		Next: "Keep the key elsewhere, and name its place in master_key. Then replace it with `strake encryption rotate`.",
+		Next: "Finalize any upgrade, and run `strake encryption rotate`, which gives each coordinator only a share. If master_key names a file of your own, move that off the disk first.",
 	}}
 }

@@ -25,7 +25,7 @@ func encryptionCommand() *cobra.Command {
 	rotate.Long = rotate.Short + `.
 
 If the coordinators have been given a key that is newer than the one in use, it takes that. Otherwise it adds
-one to DIR/` + node.MasterKeyFile + `. If the coordinators run elsewhere, copy that file to them, and run it again.
+one to DIR/` + node.MasterKeyFile + `. If the coordinators run elsewhere, copy the file of that name in each one's folder to it, and run this again.
 A key that has been replaced is refused.`
 	rotate.Flags().Bool(keyIsNewFlag, false, "the cluster has never had the coordinators' first key; needed only if they lack the one in use, and 0.9.0 has made a rotation")
 	rewrite := &cobra.Command{Use: "rewrite", Short: "Write all data again that lacks the newest data key", Args: cobra.NoArgs}

@@ -45,7 +45,7 @@ strake coordinator found --dir DIR. They serve nothing until then.`,
 				fmt.Fprintf(w, "The connection string and the admin token are in %s. Keep that directory secret.\n", admin.ClusterFile)
 				if cluster.Encrypted && options.MasterKey == "" {
 					tellToKeepMasterKey(w, options.Dir)
-					fmt.Fprintln(w, "Each coordinator's folder has it too. On machines with one disk, give --master-key a command that fetches it.")
+					fmt.Fprintln(w, "Each coordinator's folder has only a share of it, and it takes a majority of those to make the key.")
 				}
 				printClientSetUp(w, cluster, "the front-ends or their load balancer")
 			})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,7 +15,9 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/disk"
+	"strake/internal/format"
 	"strake/internal/node"
+	"strake/internal/object/account"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/keyring"
@@ -36,15 +39,29 @@ func readMasterKeys(path string) (text []byte, masters []keyring.Master, err err
 	if masters, err = keyring.ParseMasters(string(text)); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
+	for _, master := range masters {
+		if err := master.CheckWhole(); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
 	return text, masters, nil
 }
 
-// handOutMasterKey copies the directory's master keys into a coordinator's folder, if both are here, and if the coordinator
-// takes its keys from there. It drops no key that only the folder has.
-func handOutMasterKey(dir, id string) error {
-	folder := filepath.Join(dir, id)
+// splitsMasterKey reports whether coordinators get only shares. Earlier releases read none, strake up has everything in one
+// directory, and pods have the key only in memory.
+func splitsMasterKey(cluster *admin.Cluster) bool {
+	return cluster.Coordinators.Format >= format.V10 && cluster.Account != account.Development().Name && !cluster.Kubernetes
+}
+
+// handOutMasterKey puts the directory's master keys, if it has any, or else its shares of them, in the folder of a coordinator
+// that takes its keys from there. It drops no key that only the folder has.
+func handOutMasterKey(cluster *admin.Cluster, id string) error {
+	folder, split := filepath.Join(cluster.Dir, id), splitsMasterKey(cluster)
 	config, configErr := node.ReadConfig(filepath.Join(folder, ConfigFile))
-	text, masters, err := readMasterKeys(filepath.Join(dir, node.MasterKeyFile))
+	if errors.Is(configErr, fs.ErrNotExist) && split { // The folder has been moved to its machine, and the operator needs a share to send there.
+		config, configErr = node.ReadConfig(filepath.Join(cluster.Dir, templateFolder, ConfigFile))
+	}
+	text, masters, err := readMasterKeys(filepath.Join(cluster.Dir, node.MasterKeyFile))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(configErr, fs.ErrNotExist) {
 		return nil
 	} else if err := cmp.Or(err, configErr); err != nil {
@@ -53,6 +70,13 @@ func handOutMasterKey(dir, id string) error {
 	path := filepath.Join(folder, node.MasterKeyFile)
 	if named, _ := config.MasterKey.Path(folder); config.MasterKey != "" && named != path {
 		return nil
+	}
+	if split {
+		needed := len(cluster.Coordinators.Members)/2 + 1
+		text = fmt.Appendf(nil, "# The share of %s in each master key. It takes those of %d coordinators to make a key.\n", id, needed)
+		for _, master := range masters {
+			text = append(text, master.ShareFor(id, needed)...)
+		}
 	}
 	own, _ := disk.ReadText(path) // What cannot be read holds no key.
 	for line := range strings.Lines(string(own)) {
@@ -63,7 +87,7 @@ func handOutMasterKey(dir, id string) error {
 	if bytes.Equal(text, own) {
 		return nil
 	}
-	return node.WriteFile(path, text)
+	return cmp.Or(os.MkdirAll(folder, 0o700), node.WriteFile(path, text))
 }
 
 // masterKeyTimeout outlasts a coordinator's wait for the command that fetches its keys.
@@ -78,14 +102,19 @@ func UseNewMasterKey(ctx context.Context, client *admin.Client, saidToBeNew bool
 	if err != nil {
 		return false, err
 	}
+	client.Coordinators(ctx) // For their memberships.
+	described, advice := *client.Cluster, "copy "+node.MasterKeyFile+" to where each gets its key from"
+	described.Coordinators = client.Membership.Current()
+	if splitsMasterKey(&described) {
+		advice = "copy each one's share, " + filepath.Join(described.Dir, "NAME", node.MasterKeyFile) + ", to its folder, or put the key first where its master_key points"
+	}
 	var id string
 	if held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, client.Leader, rpc.None{}); err == nil && held[0] != state.MasterKey {
 		id = held[0]
-	} else if id, err = addMasterKey(*client.Cluster, state.MasterKey); err != nil {
+	} else if id, err = addMasterKey(described, state.MasterKey); err != nil {
 		return false, fmt.Errorf("the coordinators have no newer master key, and none can be made for them: %w", err)
 	}
 	var lacking, withoutPresent []string
-	client.Coordinators(ctx) // For their memberships.
 	for _, member := range client.Membership.Current().Members {
 		held, err := stream.ListMasterKeys.CallWithin(ctx, masterKeyTimeout, member.Peer(client.Endpoint), rpc.None{})
 		if err != nil {
@@ -99,8 +128,8 @@ func UseNewMasterKey(ctx context.Context, client *admin.Client, saidToBeNew bool
 	}
 	switch {
 	case len(lacking) > 0:
-		err = fmt.Errorf("nothing has changed yet, since the master key %s is not the first on %s; copy %s to where each gets its key from, and run this again",
-			id, strings.Join(lacking, ", "), node.MasterKeyFile)
+		err = fmt.Errorf("nothing has changed yet, since the master key %s is not the first on %s; %s, and run this again",
+			id, strings.Join(lacking, ", "), advice)
 	case len(withoutPresent) > 0 && !state.KnowsFormerKeys && !saidToBeNew:
 		err = fmt.Errorf("nothing has changed, since the master key %s may be one that release 0.9.0 has replaced; list it before the one in use, or add --key-is-new if you are sure", id)
 	default:
@@ -120,7 +149,7 @@ func UseNewMasterKey(ctx context.Context, client *admin.Client, saidToBeNew bool
 // that the cluster has yet to use. It returns that key's ID. InUse is empty if the cluster is not encrypted.
 func addMasterKey(cluster admin.Cluster, inUse string) (id string, err error) {
 	path := filepath.Join(cluster.Dir, node.MasterKeyFile)
-	err = Update(&cluster, func() error {
+	err = updateWith(&cluster, cluster.Coordinators, func() error {
 		text, masters, err := readMasterKeys(path)
 		if err != nil && (inUse != "" || !errors.Is(err, fs.ErrNotExist)) {
 			return err
@@ -138,7 +167,7 @@ func addMasterKey(cluster admin.Cluster, inUse string) (id string, err error) {
 		}
 		id = masters[0].ID
 		for _, member := range cluster.Coordinators.Members {
-			err = errors.Join(err, handOutMasterKey(cluster.Dir, member.ID))
+			err = errors.Join(err, handOutMasterKey(&cluster, member.ID))
 		}
 		return err
 	})

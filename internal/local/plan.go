@@ -144,7 +144,7 @@ func (p *plan) write(membership coordinator.Membership) (*admin.Cluster, error) 
 	return cluster, nil
 }
 
-// writeConfig also gives a coordinator the master key.
+// writeConfig also gives a coordinator the master key, or its share of that.
 func writeConfig(cluster *admin.Cluster, config *node.Config) error {
 	folder := filepath.Join(cluster.Dir, config.ID)
 	if err := os.MkdirAll(folder, 0o700); err != nil {
@@ -156,7 +156,7 @@ func writeConfig(cluster *admin.Cluster, config *node.Config) error {
 	if err := node.WriteFile(filepath.Join(folder, ConfigFile), config.Encode()); err != nil || !config.Has(admin.Coordinator) {
 		return err
 	}
-	return handOutMasterKey(cluster.Dir, config.ID)
+	return handOutMasterKey(cluster, config.ID)
 }
 
 func describe(dir, binary string, config *node.Config) admin.Node {

@@ -33,6 +33,7 @@ func (p *process) addCoordinator() error {
 	if err != nil {
 		return err
 	}
+	masterKeys.Others = p.otherCoordinators
 	coordinator.ServeCallers(p.endpoint)
 	detector := health.NewDetector(p.endpoint, p.log.With("role", "health"))
 	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Format: p.format, Health: detector, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"strake/internal/disk"
+	"strake/internal/rpc"
 	"strake/internal/secret"
 	"strake/internal/stream/keyring"
 )
@@ -24,10 +25,10 @@ func (c *Config) openMasterKeys(dataDirAnswers bool, noteExposed func(path strin
 	if dataDirAnswers && !net.ParseIP(c.Network.Listen).IsLoopback() { // A cluster on loopback has everything on one machine.
 		dataVolume = disk.Volume(c.DataDir)
 	}
-	masters := &keyring.Masters{Name: string(source), Fetch: func() (string, error) {
+	masters := &keyring.Masters{Name: string(source), Holder: c.ID, Fetch: func() (string, error) {
 		text, err := source.Fetch(c.folder())
 		exposed := ""
-		if err == nil && isFile && (dataVolume != 0 && disk.Volume(path) == dataVolume || liesInAny(dataDirs, disk.Resolve(path))) {
+		if isFile && hasWholeKey(text) && (dataVolume != 0 && disk.Volume(path) == dataVolume || liesInAny(dataDirs, disk.Resolve(path))) {
 			exposed = path
 		}
 		noteExposed(exposed)
@@ -38,6 +39,20 @@ func (c *Config) openMasterKeys(dataDirAnswers bool, noteExposed func(path strin
 	}
 	_, err := masters.Reload()
 	return masters, err
+}
+
+func hasWholeKey(text string) bool {
+	masters, _ := keyring.ParseMasters(text) // The caller reports what is wrong with it.
+	return slices.ContainsFunc(masters, keyring.Master.IsWhole)
+}
+
+func (p *process) otherCoordinators() (others []rpc.Caller) {
+	for _, member := range p.membership.Current().Members {
+		if member.ID != p.self.ID {
+			others = append(others, member.Peer(p.endpoint))
+		}
+	}
+	return others
 }
 
 func (p *process) noteExposedKey(path string) {

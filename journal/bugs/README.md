@@ -331,7 +331,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [unneeded-part-spoils-token](unneeded-part-spoils-token.md) | A part that Strake does not need spoiled a token or an issuer's key. | fixed |
 | [forgotten-key-stops-nodes](forgotten-key-stops-nodes.md) | After a loss had taken a rotation, no node of `strake up` would start. | fixed |
 | [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md) | A replaced key could return while a front-end that had the later one was down. | fixed |
-| [key-beside-data](key-beside-data.md) | The package kept the master key among the data, and a key inside a data directory was accepted. | fixed; one disk is a limit |
+| [key-beside-data](key-beside-data.md) | The package kept the master key among the data, and a key inside a data directory was accepted. | fixed |
 | [slow-apply-revives-key](slow-apply-revives-key.md) | A slow `strake apply` brought back a key that had been replaced meanwhile. | fixed |
 | [chart-secret-shadows-key](chart-secret-shadows-key.md) | In the chart, a Secret with a file called `key1` gave the first account another account's key. | fixed |
 | [rotation-revives-old-key](rotation-revives-old-key.md) | A rotation took a replaced master key for a new one. | fixed |

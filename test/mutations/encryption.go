@@ -9,7 +9,7 @@ var encryptionMutations = []mutation{
 	{32, "a reader without the key reports the replica",
 		one("stream/client/read.go", "!errors.Is(err, stream.ErrNoKey)", "!errors.Is(nil, stream.ErrNoKey)")},
 	{32, "a manager leads without the master key",
-		one("stream/manager/standby.go", "err := s.CheckKeys(); err != nil", "err := s.CheckKeys(); false")},
+		one("stream/manager/standby.go", "s.openKeys()\n\tif err != nil", "s.openKeys()\n\tif err != nil && false")},
 	{32, "a rotation leaves the earlier data keys under the former master key",
 		one("stream/keyring/keyring.go", "range r.keys {\n\t\tk.wrapped =", "range r.keys[len(r.keys)-1:] {\n\t\tk.wrapped =")},
 	{32, "a backup holds ciphertext, and so needs the master key",

@@ -53,6 +53,18 @@ func writeMasterKey(t *testing.T, c *cluster.Cluster, text string, ids ...string
 	}
 }
 
+func saveMasterKeys(t *testing.T, c *cluster.Cluster) (putBack func()) {
+	saved := map[string]string{}
+	for _, id := range c.IDs(admin.Coordinator) {
+		saved[id] = readFile(t, masterKeyOf(c, id))
+	}
+	return func() {
+		for id, text := range saved {
+			writeMasterKey(t, c, text, id)
+		}
+	}
+}
+
 func TestNoDiskHoldsPlaintextAfterARepairARebuildOrARestoreUnderAnotherKey(t *testing.T) {
 	t.Parallel()
 	c := start(t, "a", "b", "c", "d")
@@ -69,7 +81,7 @@ func TestNoDiskHoldsPlaintextAfterARepairARebuildOrARestoreUnderAnotherKey(t *te
 
 	coordinators := c.IDs(admin.Coordinator)
 	c.Wipe(coordinators...)
-	right := string(must.Get(os.ReadFile(masterKeyOf(c, "c1"))))
+	putBack := saveMasterKeys(t, c)
 	writeMasterKey(t, c, keyring.NewMasterText(), coordinators...)
 	c.StartNodes(coordinators...)
 	c.Await("a rebuild to be refused for its key", func() error {
@@ -78,7 +90,7 @@ func TestNoDiskHoldsPlaintextAfterARepairARebuildOrARestoreUnderAnotherKey(t *te
 		}
 		return nil
 	})
-	writeMasterKey(t, c, right, coordinators...)
+	putBack()
 	c.Await("the rebuild", func() error { _, err := c.Run("coordinator", "rebuild"); return err })
 	c.Reload()
 	c.AwaitHealthy()
@@ -100,7 +112,7 @@ func TestAWrongOrMissingMasterKeyIsNamedAndHarmsNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, "a", "b", "c")
 	markers, coordinators := c.PlantMarkers(), c.IDs(admin.Coordinator)
-	right, needed := string(must.Get(os.ReadFile(masterKeyOf(c, "c1")))), "wrong master key: the cluster needs "+encryption(c, "status").MasterKey
+	putBack, needed := saveMasterKeys(t, c), "wrong master key: the cluster needs "+encryption(c, "status").MasterKey
 	awaitComplaints := func(count int) {
 		c.Await("the coordinators to name the key", func() error {
 			if said, err := c.Run("coordinator", "list"); strings.Count(said, needed) != count {
@@ -125,7 +137,7 @@ func TestAWrongOrMissingMasterKeyIsNamedAndHarmsNothing(t *testing.T) {
 	awaitComplaints(len(coordinators))
 	wantRefusal(t, c, needed, "status")
 
-	writeMasterKey(t, c, right, coordinators...) // None is restarted.
+	putBack() // None is restarted.
 	awaitHealthy(c)
 	markers.ExpectHidden(c)
 	c.AwaitVerified()

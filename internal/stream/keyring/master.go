@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"cmp"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -13,30 +14,39 @@ import (
 	"sync"
 
 	"strake/internal/invariant"
+	"strake/internal/rpc"
 	"strake/internal/stream"
 )
 
-// Master is a master key.
+// Master is a master key, or too few of its shares.
 type Master struct {
 	ID      string // It follows from the key, and tells nothing of it.
+	channel []byte // Likewise, but it is a secret of those who have a share.
+
+	key     []byte // These two are nil unless it is whole.
 	wrapper cipher.AEAD
+	shares  []share // This is nil if it is.
 }
 
 // NewMasterText draws a master key, as one line of what ParseMasters takes.
 func NewMasterText() string { return base64.StdEncoding.EncodeToString(randomKey()) + "\n" }
 
-// ParseMasters takes one key a line, in Base64, the newest first. Lines that start with # are comments.
+// ParseMasters takes one key a line, in Base64, or else one share of a key. The newest comes first. Lines that start with # are comments.
 func ParseMasters(text string) (masters []Master, err error) {
 	for i, line := range strings.Split(text, "\n") {
 		line = strings.TrimSpace(line)
 		if line == "" || line[0] == '#' {
 			continue
 		}
-		key, err := base64.StdEncoding.DecodeString(line)
-		if err != nil || len(key) != stream.KeyBytes {
-			return nil, fmt.Errorf("line %d is not %d bytes in Base64", i+1, stream.KeyBytes)
+		master, err := parseMaster(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d %w", i+1, err)
 		}
-		masters = append(masters, newMaster(key))
+		if earlier := slices.Index(IDs(masters), master.ID); earlier >= 0 {
+			masters[earlier] = masters[earlier].with(master)
+		} else {
+			masters = append(masters, master)
+		}
 	}
 	if len(masters) == 0 {
 		return nil, errors.New("it holds no key")
@@ -44,17 +54,33 @@ func ParseMasters(text string) (masters []Master, err error) {
 	return masters, nil
 }
 
+func parseMaster(line string) (Master, error) {
+	if text, isShare := strings.CutPrefix(line, sharePrefix); isShare {
+		return parseShare(text)
+	}
+	key, err := base64.StdEncoding.DecodeString(line)
+	if err != nil || len(key) != stream.KeyBytes {
+		return Master{}, fmt.Errorf("is not %d bytes in Base64", stream.KeyBytes)
+	}
+	return newMaster(key), nil
+}
+
 func newMaster(key []byte) Master {
 	const idBytes = 8
-	derived, err := hkdf.Key(sha256.New, key, nil, "strake master key", stream.KeyBytes+idBytes)
+	derived, err := hkdf.Key(sha256.New, key, nil, "strake master key", stream.KeyBytes+idBytes+stream.KeyBytes)
 	if err != nil {
 		invariant.Broken("deriving from a master key: %v", err)
 	}
-	wrapper, err := cipher.NewGCMWithRandomNonce(newCipher(derived[:stream.KeyBytes]))
+	wrapping, id, channel := derived[:stream.KeyBytes], derived[stream.KeyBytes:][:idBytes], derived[stream.KeyBytes+idBytes:]
+	return Master{ID: hex.EncodeToString(id), channel: channel, key: key, wrapper: newSealer(wrapping)}
+}
+
+func newSealer(key []byte) cipher.AEAD {
+	sealer, err := cipher.NewGCMWithRandomNonce(newCipher(key))
 	if err != nil {
-		invariant.Broken("wrapping with a master key: %v", err)
+		invariant.Broken("sealing with a key: %v", err)
 	}
-	return Master{hex.EncodeToString(derived[stream.KeyBytes:]), wrapper}
+	return sealer
 }
 
 // IDs names some master keys.
@@ -70,6 +96,9 @@ func IDs(masters []Master) (ids []string) {
 type Masters struct {
 	Name  string // Of their source, for messages.
 	Fetch func() (string, error)
+
+	Holder string              // The coordinator, if it is to take no share but its own.
+	Others func() []rpc.Caller // Those that have the other shares.
 
 	mu   sync.Mutex
 	held []Master
@@ -98,21 +127,27 @@ func (m *Masters) Reload() ([]Master, error) {
 		return nil, fmt.Errorf("cannot get the master key: %w", err)
 	}
 	masters, err := ParseMasters(text)
-	if err != nil {
+	if err := cmp.Or(err, checkHolder(masters, m.Holder)); err != nil {
 		return nil, fmt.Errorf("cannot use the master key from %s: %w", m.Name, err)
 	}
+	m.remember(masters...)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.held = masters
+	return masters, nil
+}
+
+func (m *Masters) remember(masters ...Master) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.seen == nil {
 		m.seen = map[string]Master{}
 	}
 	for _, master := range masters {
-		if len(m.seen) < maxSeen {
-			m.seen[master.ID] = master
+		if earlier, found := m.seen[master.ID]; found || len(m.seen) < maxSeen {
+			m.seen[master.ID] = earlier.with(master)
 		}
 	}
-	return masters, nil
 }
 
 // Held returns the keys that were last fetched, the newest first.
@@ -125,27 +160,31 @@ func (m *Masters) Held() []Master {
 	return m.held
 }
 
-// Find returns the key with that ID.
+// Find returns the whole key with that ID.
 func (m *Masters) Find(id string) (Master, error) {
-	if master, found := m.recall(id); found {
+	master := m.recall(id)
+	if master.IsWhole() {
 		return master, nil
 	}
 	held, err := m.Reload()
-	if err != nil {
-		return Master{}, fmt.Errorf("the cluster is encrypted, and %w", err)
-	}
 	if i := slices.Index(IDs(held), id); i >= 0 {
-		return held[i], nil
+		master = master.with(held[i])
+	}
+	switch {
+	case master.ID != "":
+		return m.gather(master)
+	case err != nil:
+		return Master{}, fmt.Errorf("the cluster is encrypted, and %w", err)
 	}
 	return Master{}, fmt.Errorf("wrong master key: the cluster needs %s, and %s has only %s", id, m.Name, strings.Join(IDs(held), ", "))
 }
 
-func (m *Masters) recall(id string) (master Master, found bool) {
+// recall gives the zero Master if it has seen nothing of that one.
+func (m *Masters) recall(id string) Master {
 	if m == nil {
-		return master, false
+		return Master{}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	master, found = m.seen[id]
-	return master, found
+	return m.seen[id]
 }

@@ -23,11 +23,23 @@ type keyKeeper struct {
 
 // CheckKeys fails if this coordinator's master keys do not open the cluster's data keys.
 func (s *Standby) CheckKeys() error {
-	err := s.meta.keys.Open(s.service.config.MasterKeys)
+	_, err := s.openKeys()
+	return err
+}
+
+// openKeys also returns the key with which to begin a new cluster, if its coordinators have one. Any other cluster waits to be told.
+func (s *Standby) openKeys() (first keyring.Master, err error) {
+	masters := s.service.config.MasterKeys
+	isNew := len(s.nodes)+len(s.meta.sets) == 0 && s.meta.keys.Newest() == nil
+	if held := masters.Held(); isNew && len(held) > 0 {
+		first, err = masters.Find(held[0].ID)
+	} else {
+		err = s.meta.keys.Open(masters)
+	}
 	if err != nil {
 		s.service.config.Log.Error("this coordinator cannot lead", "error", err)
 	}
-	return err
+	return first, err
 }
 
 // MasterKeyIn returns the ID of the master key that a state needs, if any.
@@ -53,11 +65,14 @@ func (s *Service) listMasterKeys(context.Context, rpc.None) ([]string, error) {
 	return keyring.IDs(masters), nil
 }
 
-// encryptIfNew begins the first term of a cluster whose coordinators have a master key. Any other cluster waits to be told.
-func (k *keyKeeper) encryptIfNew() {
-	isNew := len(k.meta.nodes)+len(k.meta.sets) == 0 && k.meta.keys.Newest() == nil
-	if held := k.masters.Held(); isNew && len(held) > 0 && k.endpoint.Format().AtLeast(format.V9) {
-		_ = k.rotate(held[0]) // A new ring refuses no key.
+func (s *Service) tellShare(_ context.Context, id string) ([]byte, error) {
+	return s.config.MasterKeys.Tell(id)
+}
+
+// encryptIfNew takes what openKeys has returned.
+func (k *keyKeeper) encryptIfNew(first keyring.Master) {
+	if first.IsWhole() && k.endpoint.Format().AtLeast(format.V9) {
+		_ = k.rotate(first) // A new ring refuses no key.
 	}
 }
 

@@ -64,6 +64,7 @@ func NewService(config Config) *Service {
 	reconcilerOf := func(m *Manager) *reconciler { return m.reconciler }
 	keysOf := func(m *Manager) *keyKeeper { return m.keys }
 	stream.ListMasterKeys.Serve(endpoint, s.listMasterKeys)
+	stream.AskForShare.Serve(endpoint, s.tellShare)
 	coordinator.Serve(endpoint, leaderState, stream.UseMasterKey, by(keysOf, (*keyKeeper).useMasterKey))
 	coordinator.Serve(endpoint, leaderState, stream.DescribeEncryption, by(keysOf, (*keyKeeper).describe))
 	coordinator.Serve(endpoint, leaderState, stream.Acquire, ifLatest((*Manager).acquire))

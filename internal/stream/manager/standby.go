@@ -45,7 +45,8 @@ func (s *Standby) Lead(term coordinator.Term) (*Manager, error) {
 	if err := s.checkWhole(); err != nil {
 		return nil, fmt.Errorf("the stream manager's state is incomplete: %w", err)
 	}
-	if err := s.CheckKeys(); err != nil {
+	firstKey, err := s.openKeys()
+	if err != nil {
 		return nil, err
 	}
 	m := newManager(s.service.config, s.meta)
@@ -72,7 +73,7 @@ func (s *Standby) Lead(term coordinator.Term) (*Manager, error) {
 		}
 	}
 	m.converter.setDefaultPolicy()
-	m.keys.encryptIfNew()
+	m.keys.encryptIfNew(firstKey)
 	m.log.Info("the stream manager is in office",
 		"term", term.Epoch(), "nodes", len(m.meta.nodes), "sets", len(m.meta.sets), "extents", len(m.meta.extents))
 	s.service.leaderState.Occupy(term, m)
