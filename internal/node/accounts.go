@@ -11,7 +11,7 @@ import (
 // addConfiguredAccounts returns the check that comes before a front-end admits anybody. If that refuses node.toml, the node stops.
 func (p *process) addConfiguredAccounts(rows partition.Executor, accounts []account.Account) (*account.Configuration, func(context.Context, account.Snapshot) error) {
 	configured, refusal := account.NewConfiguration(rows, accounts, p.earlierKeys(), p.log), make(chan error, 1)
-	p.parts = append(p.parts, part{name: "accounts", run: func(ctx context.Context) error {
+	p.parts = append(p.parts, part{name: "configured keys", run: infallible(configured.Run)}, part{name: "accounts", run: func(ctx context.Context) error {
 		select {
 		case err := <-refusal:
 			return err

@@ -226,7 +226,7 @@ func review(ctx context.Context, known *Snapshot, g Registry, d Decision, config
 		return err
 	}
 	if d.Choice != AsBefore && g.Configured == nil {
-		// A front-end that is starting answers once the rows know its file's keys. It would stop if it found an open account without them.
+		// A front-end that is starting answers once the rows know its file's keys. Another would stop if it found an open account without them.
 		configured(ctx)
 	}
 	closed := known.Closed(g.Configured)

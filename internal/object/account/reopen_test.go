@@ -181,7 +181,7 @@ func TestAFileBringsBackNoKeyOfARowThatWasLost(t *testing.T) {
 		for err = ErrSeeded; err == ErrSeeded; {
 			err = front.Check(ctx, must.Get(Load(ctx, rows, Snapshot{})))
 		}
-		return err
+		return errors.Join(err, front.storeOwed(ctx))
 	}
 	must.Succeed(t, start(Development()))
 	rotated := must.Get(g.Rotate(ctx, own, 0))

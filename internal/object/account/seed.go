@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 
 	"strake/internal/format"
 	"strake/internal/partition"
+	"strake/internal/wait"
 )
 
 // An account's keys are those in its row. A front-end's configuration gives an account its first keys, and has no say
@@ -31,75 +33,135 @@ type Configuration struct {
 	earlier  EarlierKeys
 	log      *slog.Logger
 	accepted chan struct{} // Closed once Check has succeeded.
+	stored   chan struct{} // Closed once the rows have also had what that left to Run.
+	wanted   wait.Signal
+
+	mu      sync.Mutex
+	owed    map[string]bool // The accounts that Run is to store, and whether each has been found closed.
+	storing bool            // Run has taken some of them.
 }
 
 // NewConfiguration returns one that has yet to be checked.
 func NewConfiguration(executor partition.Executor, accounts []Account, earlier EarlierKeys, log *slog.Logger) *Configuration {
-	return &Configuration{executor, accounts, earlier, log, make(chan struct{})}
+	return &Configuration{
+		executor: executor, accounts: accounts, earlier: earlier, log: log,
+		accepted: make(chan struct{}), stored: make(chan struct{}), wanted: wait.NewSignal(), owed: map[string]bool{},
+	}
 }
 
 // Check must succeed before the front-end admits anybody by a snapshot. If it has changed the rows it fails with
 // ErrSeeded. It is for one goroutine.
+//
+// It writes only to seed an open account. The rest it leaves to Run, since reads must go on while the rows cannot be written.
 func (c *Configuration) Check(ctx context.Context, s Snapshot) (err error) {
-	var outdated []Account
+	var unseeded, owed []Account
 	for _, a := range c.accounts { // A file that is refused for one account seeds no other.
-		if _, err := c.reconcile(s, a); err == nil {
-			outdated = append(outdated, a)
-		} else if err != errUnchanged {
+		old, _ := s.find(a.Name)
+		switch _, err := c.reconcile(s, a, false); {
+		case err == errUnchanged:
+		case err != nil:
 			return err
+		case old.awaitsSeed() && !s.IsClosed(a.Name):
+			unseeded = append(unseeded, a)
+		default:
+			owed = append(owed, a)
 		}
 	}
 	registry := Registry{Executor: c.executor}.ForManyChanges()
-	for _, a := range outdated {
-		_, err = registry.change(ctx, a.Name, func(s Snapshot) (record, error) { return c.reconcile(s, a) })
-		if err != nil && err != errUnchanged {
+	for _, a := range unseeded {
+		if err := c.store(ctx, registry, a, false); err != nil {
 			return err
 		}
 	}
-	if len(outdated) > 0 {
+	if len(unseeded) > 0 {
 		return ErrSeeded
 	}
-	if !c.isAccepted() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, a := range owed {
+		c.owed[a.Name] = c.owed[a.Name] || s.IsClosed(a.Name)
+	}
+	if !wait.Closed(c.accepted) {
 		c.warnOfUnusedKeys(s)
 		close(c.accepted)
 	}
+	c.reviewOwedLocked()
 	return nil
 }
 
-func (c *Configuration) isAccepted() bool {
-	select {
-	case <-c.accepted:
-		return true
-	default:
-		return false
+func (c *Configuration) store(ctx context.Context, registry Registry, a Account, wasClosed bool) error {
+	_, err := registry.change(ctx, a.Name, func(s Snapshot) (record, error) { return c.reconcile(s, a, wasClosed) })
+	if err == errUnchanged {
+		return nil
+	}
+	return err
+}
+
+func (c *Configuration) reviewOwedLocked() {
+	if len(c.owed) > 0 {
+		c.wanted.Notify()
+	} else if !c.storing && !wait.Closed(c.stored) {
+		close(c.stored)
 	}
 }
 
-// Accounts waits until Check has succeeded, so that nobody hears of keys that have been refused.
+// Run stores what Check has left to it, until ctx ends.
+func (c *Configuration) Run(ctx context.Context) {
+	for wait.For(ctx, c.wanted) {
+		if err := c.storeOwed(ctx); err != nil {
+			c.log.Debug("the keys in node.toml cannot be noted at present", "error", err)
+			_ = wait.Sleep(ctx, reopenPause)
+		}
+	}
+}
+
+func (c *Configuration) storeOwed(ctx context.Context) (err error) {
+	c.mu.Lock()
+	owed := c.owed
+	c.owed, c.storing = map[string]bool{}, true
+	c.mu.Unlock()
+	registry := Registry{Executor: c.executor}.ForManyChanges()
+	for _, a := range c.accounts {
+		if wasClosed, isOwed := owed[a.Name]; isOwed && err == nil {
+			err = c.store(ctx, registry, a, wasClosed)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil {
+		for name, wasClosed := range owed {
+			c.owed[name] = c.owed[name] || wasClosed
+		}
+	}
+	c.storing = false
+	c.reviewOwedLocked()
+	return err
+}
+
+// Accounts waits until the rows know the file's keys. So nobody hears of keys that have been refused, and the
+// leader lets this front-end go first before it opens an account, after which another with the same file would stop.
 func (c *Configuration) Accounts(ctx context.Context) ([]Account, error) {
-	select {
-	case <-c.accepted:
-		return c.accounts, nil
-	case <-ctx.Done():
+	if !wait.For(ctx, c.stored) {
 		return nil, ctx.Err()
 	}
+	return c.accounts, nil
 }
 
 // reconcile returns the row to store for a configured account, or else errUnchanged or ErrKeysDiffer.
-func (c *Configuration) reconcile(s Snapshot, a Account) (record, error) {
+func (c *Configuration) reconcile(s Snapshot, a Account, wasClosed bool) (record, error) {
 	r, _ := s.find(a.Name)
 	switch unknown := r.unknownKeysOf(a); {
-	case s.Format() < format.V9 && c.isAccepted():
+	case s.Format() < format.V9 && wait.Closed(c.accepted):
 		return r, errUnchanged
 	case s.Format() < format.V9:
 		return r, cmp.Or(r.checkNotEdited(a, c.earlier), r.checkNotOutdated(a), errUnchanged)
 	case r.awaitsSeed():
 		return r.seededWith(a), r.checkNotOutdated(a)
-	case s.IsClosed(a.Name) && r.checkAgrees(a) != nil: // It may have forgotten the file's keys, which must stop no node in a disaster.
+	case (wasClosed || s.IsClosed(a.Name)) && r.checkAgrees(a) != nil: // It may have forgotten the file's keys, which must stop no node in a disaster.
 		r.Seeded = [KeyCount]bool{}
 		r.addFormerKeys(unknown...)
 		return r, nil
-	case !c.isAccepted():
+	case !wait.Closed(c.accepted):
 		return r, cmp.Or(r.checkAgrees(a), errUnchanged)
 	case len(unknown) > 0: // The file has not been edited: the row replaced these before format 9, or has gone back.
 		r.addFormerKeys(unknown...)

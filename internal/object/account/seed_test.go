@@ -7,12 +7,16 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"strake/internal/format"
 	"strake/internal/object/objecttest"
 	"strake/internal/object/replication"
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/wire"
 	"strake/test/must"
@@ -70,7 +74,7 @@ func (k keyed) admits(c *Configuration) string {
 		expect(k.T, err, "strake account rotate")
 		return "stops"
 	}
-	expect(k.T, err, "")
+	expect(k.T, errors.Join(err, c.storeOwed(k.Context())), "")
 	a, _ := k.load().Find("acme", c.accounts)
 	return lettersOf(a.Keys)
 }
@@ -305,4 +309,37 @@ func TestALinkCarriesTheFilesKeysUntilFinalize(t *testing.T) {
 		}
 	}
 	expect(t, CheckKeysAgree(t.Context(), []rpc.Caller{answering("A"), answering("C")}, k.load(), "acme"), "different keys")
+}
+
+func TestAKeyThatALossHasTakenStopsNoRead(t *testing.T) {
+	for _, wasRunning := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			k := newKeyed(t, format.Newest)
+			k.expectStarts("AB", "AB")
+			goBack, front := k.rows.Save(), k.frontend("AC", nil)
+			k.set(1, "C")
+			if wasRunning {
+				k.admits(front)
+			}
+			goBack(keys.Interval{})
+			var isReadOnly atomic.Bool
+			isReadOnly.Store(true)
+			k.rows.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+				if isReadOnly.Load() && command.Effect != partition.Reads {
+					return nil, errors.New("only two racks are up")
+				}
+				return run()
+			}
+			go front.Run(t.Context())
+			expect(t, front.Check(t.Context(), k.load()), "")
+			synctest.Wait()
+
+			isReadOnly.Store(false)
+			must.Succeed(t, k.Reopen(t.Context(), "acme", Keep)) // It comes before the front-end's next try.
+			expect(t, front.Check(t.Context(), k.load()), "")
+			time.Sleep(time.Second)
+			must.Get(front.Accounts(t.Context()))
+			k.expectStarts("AC", "AB", "AD", "stops")
+		})
+	}
 }
