@@ -51,6 +51,7 @@ func (c *Client) AwaitReopened(ctx context.Context, d account.Decision, timeout 
 		if s, err := account.Load(ctx, accounts.Executor, known); err == nil && s.LeastVersion() >= d.LeastVersion {
 			known = s
 			if !standIn(ctx, accounts, s, d) && !s.Awaits(d, accounts.Configured) {
+				_ = s.ExemptLaterRows(ctx, accounts.Executor) // The leader does so too, but perhaps only after the next command.
 				return s, len(s.Closed(accounts.Configured)) == 0
 			}
 		}

@@ -113,3 +113,30 @@ func (c *Client) presumeConfirmed(ctx context.Context) error {
 	defer cancel()
 	return account.PresumeConfirmed(ctx, c.Executor(ctx))
 }
+
+// noteClosedForOldLeader names the accounts that the upgraded front-ends refuse, or would, of which that leader knows nothing.
+func (c *Client) noteClosedForOldLeader(ctx context.Context, s *Status) {
+	isUpgraded := func(n NodeStatus) bool { return n.NewestFormat >= format.V9 }
+	if c.Membership.Current().Format >= format.V9 || isUpgraded(s.Node(s.Leaders.StreamManager)) || !slices.ContainsFunc(s.Nodes, isUpgraded) || !s.Serving() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderAttemptTimeout)
+	defer cancel()
+	if rows, err := account.Load(ctx, c.Executor(ctx), account.Snapshot{}); err == nil {
+		s.ClosedAccounts = rows.Closed([]account.Account{{Name: c.Cluster.Account}})
+	}
+}
+
+// IsFirstUpgraded reports whether the leader and every node but the named one run 0.8.0. It fails while that is not known.
+// A coordinator that only follows has no part in access, and may not answer a node after a rebuild.
+func (c *Client) IsFirstUpgraded(ctx context.Context, id string) (bool, error) {
+	u, err := c.Upgrade(ctx)
+	leader := c.Leader.Addr()
+	others := slices.DeleteFunc(u.Nodes, func(n NodeBuild) bool { return n.addr != leader && (n.ID == id || n.onlyCoordinates) })
+	if err != nil || slices.ContainsFunc(others, func(n NodeBuild) bool { return n.NewestFormat >= format.V9 }) {
+		return false, err
+	} else if slices.ContainsFunc(others, func(n NodeBuild) bool { return n.NewestFormat == 0 }) {
+		return false, errors.New("some nodes do not answer")
+	}
+	return slices.ContainsFunc(others, func(n NodeBuild) bool { return n.isFrontend }), nil
+}

@@ -211,6 +211,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	if err := c.recheckDisks(ctx, s); err != nil {
 		return nil, err
 	}
+	c.noteClosedForOldLeader(ctx, s)
 	s.At, s.probed = time.Now().UTC(), true
 	s.Verdict = Detector(s)
 	return s, nil

@@ -27,8 +27,9 @@ type NodeBuild struct {
 	Version      string         `json:"version,omitempty"`
 	NewestFormat format.Version `json:"newest_format,omitempty"`
 
-	addr       string
-	isFrontend bool
+	addr            string
+	isFrontend      bool
+	onlyCoordinates bool
 }
 
 // LearnFormat brings the format of the client's endpoint up to date. The cluster's description may be a copy from before a finalize or a migration.
@@ -71,7 +72,7 @@ func describeUpgrade(current format.Version, nodes []NodeStatus) Upgrade {
 	u := Upgrade{Format: current}
 	for _, n := range nodes {
 		if !n.IsRemoved() {
-			u.Nodes = append(u.Nodes, NodeBuild{n.ID, n.Version, n.NewestFormat, n.Addr, slices.Contains(n.Roles, Frontend)})
+			u.Nodes = append(u.Nodes, NodeBuild{n.ID, n.Version, n.NewestFormat, n.Addr, slices.Contains(n.Roles, Frontend), slices.Equal(n.Roles, []Role{Coordinator})})
 			if len(u.Nodes) == 1 || n.NewestFormat < u.Next {
 				u.Next = n.NewestFormat
 			}

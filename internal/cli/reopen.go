@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -219,7 +220,7 @@ func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.R
 			return s, err
 		}
 		if s, err = account.Load(ctx, registry.Executor, s); err == nil {
-			err = s.CheckOpen(names[0])
+			err = cmp.Or(s.CheckOpen(names[0]), s.ExemptLaterRows(ctx, registry.Executor))
 		}
 		return s, err
 	}

@@ -5,11 +5,12 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"strake/internal/admin"
 	"strake/internal/format"
 	"strake/internal/object/account"
-	"strake/internal/partition"
 	"strake/internal/wait"
 )
 
@@ -27,24 +28,45 @@ func (c *Config) readAccessFile(into any) bool {
 	return json.Unmarshal(encoded, &of) == nil && of.Cluster == c.Cluster && json.Unmarshal(encoded, into) == nil
 }
 
-// adoptAccess has the accounts go on from what 0.8.0 has left, and deletes its file once the cluster has format 9.
-func (p *process) adoptAccess(rows partition.Executor) {
+// addAccessAdoption has the accounts go on from what 0.8.0 has left, and deletes its file once the cluster has format 9.
+func (p *process) addAccessAdoption() error {
 	var remembered account.Remembered
 	if !p.config.readAccessFile(&remembered) {
 		remembered = account.Remembered{}
 	}
 	p.parts = append(p.parts, part{name: "access from 0.8.0", run: infallible(func(ctx context.Context) {
-		const pause = 200 * time.Millisecond
-		for !p.format.AtLeast(format.V9) && remembered.Adopt(ctx, rows, p.config.ID) != nil {
-			if wait.Sleep(ctx, pause) != nil {
-				return
-			}
+		if !p.format.AtLeast(format.V9) {
+			p.adoptAccess(ctx, remembered)
 		}
-		select {
-		case <-p.format.Reached(format.V9):
+		if wait.For(ctx, p.format.Reached(format.V9)) {
 			_ = os.Remove(p.config.accessFile()) // Nothing reads it any more.
 			<-ctx.Done()
-		case <-ctx.Done():
 		}
 	})})
+	return nil
+}
+
+func (p *process) adoptAccess(ctx context.Context, remembered account.Remembered) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client := p.adminClient()
+	client.Cluster = new(admin.Cluster)
+	rows := client.Executor(ctx)
+	persist := func(pause time.Duration, step func() error) {
+		for !p.format.AtLeast(format.V9) && step() != nil && wait.Sleep(ctx, pause) == nil {
+		}
+	}
+	persist(time.Second, func() error {
+		s, err := account.Load(ctx, rows, account.Snapshot{})
+		if err != nil || !s.AwaitsChoice() {
+			return err
+		}
+		if isFirst, err := client.IsFirstUpgraded(ctx, p.config.ID); !isFirst {
+			return err
+		}
+		return s.PresumeAgain(ctx, rows)
+	})
+	if slices.Contains(p.config.Roles, admin.Frontend) {
+		persist(200*time.Millisecond, func() error { return remembered.Adopt(ctx, rows, p.config.ID) })
+	}
 }

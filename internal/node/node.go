@@ -93,7 +93,7 @@ func run(ctx, hurry context.Context, platform Platform, config *Config, log *slo
 		return err
 	}
 	defer p.endpoint.Close()
-	for _, add := range []func() error{p.addMonitor, p.addAccessLog, p.addTracing, p.addAdmin, p.addClientCertificate, p.addCoordinator, p.addMembership, p.addFormat, p.addExtentNode, p.addServing} {
+	for _, add := range []func() error{p.addMonitor, p.addAccessLog, p.addTracing, p.addAdmin, p.addClientCertificate, p.addCoordinator, p.addMembership, p.addFormat, p.addExtentNode, p.addServing, p.addAccessAdoption} {
 		if err := add(); err != nil {
 			return err
 		}

@@ -148,7 +148,6 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 	config.AskDecision = func(ctx context.Context) (account.Decision, error) {
 		return account.AskDecision.Call(ctx, p.leader, rpc.None{})
 	}
-	p.adoptAccess(routes)
 	clients := p.config.Network.ForClients()
 	blob, blobErr := p.listen(clients, clients.BlobPort)
 	queue, queueErr := p.listen(clients, clients.QueuePort)

@@ -330,6 +330,9 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [no-challenge](no-challenge.md) | A request without credentials got 403, where Azure asks for a token. | fixed |
 | [unneeded-part-spoils-token](unneeded-part-spoils-token.md) | A part that Strake does not need spoiled a token or an issuer's key. | fixed |
 | [forgotten-key-stops-nodes](forgotten-key-stops-nodes.md) | After a loss had taken a rotation, no node of `strake up` would start. | fixed |
+| [access-out-of-reach](access-out-of-reach.md) | A range or a secondary that is cut off, or a file that cannot be written, keeps access that has been withdrawn. | no fix is possible |
+| [rebuild-closes-later-upgrade](rebuild-closes-later-upgrade.md) | A second try at an upgrade closed every account, under a healthy verdict. | fixed |
+| [renewal-strikes-later-account](renewal-strikes-later-account.md) | A renewal replaced the keys of an account that 0.8.0 had created after it. | fixed |
 | [lost-key-blocks-reads](lost-key-blocks-reads.md) | One unknown key in a file stopped all reads after a recovery. | fixed |
 | [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md) | A replaced key could return while a front-end that had the later one was down. | fixed |
 | [key-beside-data](key-beside-data.md) | The package kept the master key among the data, and a key inside a data directory was accepted. | fixed |

@@ -28,7 +28,7 @@ func (s Snapshot) IsClosed(name string) bool {
 		return false
 	}
 	r, _ := s.find(name)
-	return !s.accepts(max(r.Confirmed, s.confirmedForAll()))
+	return !s.accepts(max(s.confirmationOf(r), s.confirmedForAll()))
 }
 
 // accepts reports whether a confirmation still holds.
@@ -51,7 +51,7 @@ func (s Snapshot) Closed(configured []Account) (names []string) {
 	}
 	open := map[string]bool{}
 	for _, r := range s.records {
-		open[r.Name] = s.accepts(r.Confirmed)
+		open[r.Name] = s.accepts(s.confirmationOf(r))
 	}
 	for _, a := range s.Accounts(configured) {
 		if !open[a.Name] {

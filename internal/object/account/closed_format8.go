@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 
 	"strake/internal/format"
 	"strake/internal/partition"
@@ -20,13 +21,81 @@ func (s Snapshot) predatesConfirmations() bool { return s.Format() < format.V9 }
 
 // PresumeConfirmed must have succeeded before the cluster has format 9. It may be repeated.
 func PresumeConfirmed(ctx context.Context, executor partition.Executor) error {
-	return Registry{Executor: executor}.edit(ctx, everyAccount, func(s Snapshot, r *record) error {
+	g := Registry{Executor: executor}.ForManyChanges()
+	err := g.edit(ctx, everyAccount, func(s Snapshot, r *record) error {
 		if _, found := s.find(everyAccount); found || !s.predatesConfirmations() {
 			return errUnchanged
 		}
 		r.Confirmed = s.LeastVersion()
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	s, err := g.load(ctx)
+	for _, r := range s.records {
+		if err == nil && s.confirmationOf(r) != r.Confirmed {
+			err = g.edit(ctx, r.Name, func(s Snapshot, r *record) error {
+				r.Confirmed = s.confirmationOf(*r)
+				return nil
+			})
+		}
+	}
+	return err
+}
+
+// AwaitsChoice reports whether the cluster has format 8, and its accounts have yet to be reopened since the last loss.
+func (s Snapshot) AwaitsChoice() bool {
+	later, _ := s.find(laterRows)
+	return s.Format() < format.V9 && s.IsClosed(everyAccount) && later.Confirmed < s.LeastVersion()
+}
+
+// PresumeAgain is for a node that has found, since s was read, that all the others run 0.8.0. The upgrade then begins anew.
+// An earlier try has left its confirmations, and they would close the accounts for a loss or a mere rebuild under that release.
+func (s Snapshot) PresumeAgain(ctx context.Context, executor partition.Executor) error {
+	return Registry{Executor: executor}.edit(ctx, everyAccount, func(now Snapshot, r *record) error {
+		if now.LeastVersion() != s.LeastVersion() || !now.AwaitsChoice() {
+			return errUnchanged
+		}
+		r.Confirmed = now.LeastVersion()
+		return nil
+	})
+}
+
+// A renewal leaves everyAccount unconfirmed, and an account or an issuer that 0.8.0 adds afterwards has no confirmation of its own.
+// So once no row is closed, laterRows says that any which seems so is later than the loss. It does not hold for an account whose
+// keys are in the nodes' files, since the loss may have taken their replacement. PresumeConfirmed copies it to the rows.
+const laterRows = "$later-rows"
+
+// confirmationOf is a record's own, or that of laterRows.
+func (s Snapshot) confirmationOf(r record) uint64 {
+	if s.Format() >= format.V9 || r.Deleted != 0 || r.awaitsSeed() && r.Name != issuersRecord {
+		return r.Confirmed
+	}
+	later, _ := s.find(laterRows)
+	return max(r.Confirmed, later.Confirmed)
+}
+
+// ExemptLaterRows follows the reopening of accounts. It does nothing unless s has every row open, and no sign of that yet.
+func (s Snapshot) ExemptLaterRows(ctx context.Context, executor partition.Executor) error {
+	isDue := func(s Snapshot) bool {
+		return s.AwaitsChoice() && len(s.Closed(nil)) == 0 && len(s.TrustedIssuers()) == len(s.Issuers()) && s.hasBeenReopened()
+	}
+	if !isDue(s) {
+		return nil
+	}
+	return Registry{Executor: executor}.edit(ctx, laterRows, func(s Snapshot, r *record) error {
+		if !isDue(s) {
+			return errUnchanged
+		}
+		r.Confirmed = s.LeastVersion()
+		return nil
+	})
+}
+
+// hasBeenReopened reports whether any account has been, since the last loss.
+func (s Snapshot) hasBeenReopened() bool {
+	return slices.ContainsFunc(s.records, func(r record) bool { return r.Confirmed > s.LeastVersion() })
 }
 
 // doubt takes the presumption back if isWrong says so, and so closes each account that no operator has confirmed.

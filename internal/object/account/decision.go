@@ -92,8 +92,8 @@ func (g Registry) CarryOut(ctx context.Context, d Decision) error {
 	*g.latest = s
 	for _, name := range s.pending(d, g.Configured) {
 		switch r, _ := s.find(name); {
-		case d.wasOpen(r):
-			err = errors.Join(err, confirmIf(name, func(_ Snapshot, r record) bool { return d.wasOpen(r) }))
+		case s.wasOpen(d, r):
+			err = errors.Join(err, confirmIf(name, func(s Snapshot, r record) bool { return s.wasOpen(d, r) }))
 		case name == issuersRecord:
 			err = errors.Join(err, opener{g}.settleIssuers(ctx, "", d.Choice, isDue))
 		default:
@@ -103,7 +103,7 @@ func (g Registry) CarryOut(ctx context.Context, d Decision) error {
 	return err
 }
 
-func (d Decision) wasOpen(r record) bool { return r.Confirmed >= d.Since }
+func (s Snapshot) wasOpen(d Decision, r record) bool { return s.confirmationOf(r) >= d.Since }
 
 // pending names the closed records that the decision opens, the issuers' first.
 func (s Snapshot) pending(d Decision, configured []Account) []string {
@@ -116,7 +116,7 @@ func (s Snapshot) pending(d Decision, configured []Account) []string {
 			return false
 		}
 		r, _ := s.find(name)
-		return !d.wasOpen(r)
+		return !s.wasOpen(d, r)
 	})
 }
 
@@ -222,8 +222,10 @@ func review(ctx context.Context, known *Snapshot, g Registry, d Decision, config
 		}
 		return err
 	}
-	if err := reload(); err != nil || !known.Awaits(d, g.Configured) {
+	if err := reload(); err != nil {
 		return err
+	} else if !known.Awaits(d, g.Configured) {
+		return known.ExemptLaterRows(ctx, g.Executor)
 	}
 	if d.Choice != AsBefore && g.Configured == nil {
 		// A front-end that is starting answers once the rows know its file's keys. Another would stop if it found an open account without them.
@@ -234,5 +236,5 @@ func review(ctx context.Context, known *Snapshot, g Registry, d Decision, config
 	if d.Choice == Keep && !known.Awaits(d, g.Configured) {
 		opener{g}.shutOutRenewals(ctx, closed...)
 	}
-	return err
+	return errors.Join(err, known.ExemptLaterRows(ctx, g.Executor))
 }

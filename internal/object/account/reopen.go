@@ -154,7 +154,7 @@ func (g Registry) load(ctx context.Context) (Snapshot, error) {
 func (g Registry) edit(ctx context.Context, name string, change func(Snapshot, *record) error) error {
 	_, err := g.change(ctx, name, func(s Snapshot) (record, error) {
 		r, err := g.recordOf(s, name)
-		if name == everyAccount || name == issuersRecord {
+		if name == everyAccount || name == laterRows || name == issuersRecord {
 			r, _ = s.find(name)
 			r.Name, r.Amends, err = name, true, nil
 		}

@@ -2,6 +2,7 @@ package account
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"strake/internal/object/catalog"
 	"strake/internal/object/objecttest"
 	"strake/internal/object/queue"
+	"strake/internal/oidc"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/test/must"
@@ -298,5 +300,38 @@ func TestAFileOfTheLastReleaseClosesTheAccountsOnlyIfItKnowsOfAWithdrawalThatWas
 			must.Succeed(t, errors.Join(c.CarryOut(t.Context(), d), m.Adopt(t.Context(), c.rows, "an1")))
 			c.expectClosed()
 		})
+	}
+}
+
+func TestARenewalSparesWhatTheLastReleaseAddsAfterIt(t *testing.T) {
+	for _, isFinalized := range []bool{false, true} {
+		c, ctx := newLossy(t, format.V8), t.Context()
+		must.Succeed(t, PresumeConfirmed(ctx, c.rows))
+		d := c.lose(Renew)
+		lead := func() {
+			must.Succeed(t, review(ctx, new(Snapshot), c.Registry, d, func(context.Context) []Account { return nil }, func([]string) {}))
+		}
+		lead()
+		later := record{Name: "later", Keys: [KeyCount][]byte{freshKey(), freshKey()}}
+		for _, r := range []record{later, recordOfIssuers([]oidc.Issuer{corp})} { // As 0.8.0 stores them.
+			must.Succeed(t, c.snapshot().store(ctx, c.rows, r))
+		}
+		if isFinalized {
+			must.Succeed(t, PresumeConfirmed(ctx, c.rows))
+			c.rows.Format.Hear(format.V9)
+		}
+		c.expectClosed()
+		lead()
+		d = d.AfterRebuild(d.LeastVersion, c.rows.LeastVersion.Add(loss), AsBefore)
+		lead()
+		s := c.snapshot()
+		if a, _ := s.Find("later", nil); !hasKey(a.Keys, later.Keys[0]) || len(s.TrustedIssuers()) != 1 || s.IsClosed("later") {
+			t.Errorf("finalized: %t: the account has lost its key or is closed, or the issuers are %v", isFinalized, s.TrustedIssuers())
+		}
+		if !s.IsClosed("filed") {
+			t.Error("an account that only a file names is open, though the loss may have taken its row")
+		}
+		c.lose(AsBefore)
+		c.expectClosed("acme", own, "later")
 	}
 }
