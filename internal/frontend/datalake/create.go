@@ -3,6 +3,7 @@ package datalake
 import (
 	"cmp"
 	"net/http"
+	"slices"
 
 	blobapi "strake/internal/frontend/blob"
 	"strake/internal/frontend/rest"
@@ -83,6 +84,9 @@ func (n *creating) add(existing found, parents []blob.Ref) error {
 	if n.grant.OneObject() { // It may write no other blob. The directories exist by the file's name, for as long as that does.
 		parents = nil
 	}
+	if err := n.checkLeases(parents); err != nil {
+		return err
+	}
 	marks, err := markParents(n.life.Context(), parents)
 	n.marks = append(n.marks, marks...)
 	if err != nil {
@@ -93,6 +97,20 @@ func (n *creating) add(existing found, parents []blob.Ref) error {
 		return err
 	}
 	return n.answer(http.StatusCreated, receipt, n.confirm(n.wanted, receipt, n.marks))
+}
+
+// checkLeases refuses now what a write after the first would be refused for: a name that has no blob may have uncommitted blocks that are leased.
+func (n *creating) checkLeases(parents []blob.Ref) error {
+	names := slices.Clip(parents)
+	if n.options.Target.LeaseID == "" { // AdmitNew has checked any other.
+		names = append(names, n.path)
+	}
+	for i := 1; i < len(names); i++ {
+		if err := blob.CheckUnleased(n.life.Context(), names[i]); err != nil {
+			return asUnapplied(err)
+		}
+	}
+	return nil
 }
 
 // writeDirectory gives a directory the request's properties, and a blob if it has none.

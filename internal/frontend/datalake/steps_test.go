@@ -172,6 +172,24 @@ func TestAWriteInStepsOutlastsWhatItDoesNotUndo(t *testing.T) {
 	}
 }
 
+func TestACreateThatALeaseRefusesMarksNoDirectory(t *testing.T) {
+	for _, leased := range []string{"a", "a/b", "a/b/path"} {
+		for _, resource := range []string{"file", "directory"} {
+			inWorld(t, func(w *world) {
+				w.stageLetters(leased, "x")
+				id := w.expect(http.StatusCreated, "PUT "+leased+"?comp=lease", "", "x-ms-lease-action", "acquire", "x-ms-lease-duration", "-1").Get("x-ms-lease-id")
+				w.expect(http.StatusPreconditionFailed, "PUT a/b/path?resource="+resource, "")
+				if names := w.names(""); len(names) > 0 {
+					w.Errorf("with %s leased, a %s that was refused has left %q", leased, resource, names)
+				}
+				if leased == "a/b/path" {
+					w.expect(http.StatusCreated, "PUT a/b/path?resource="+resource, "", "x-ms-lease-id", id)
+				}
+			})
+		}
+	}
+}
+
 func TestAReadOfAWholeBlobIsNeverRefusedForARange(t *testing.T) {
 	for name, send := range map[string]func(*world) answer{
 		"a download": func(w *world) answer { return w.send("GET source", "") },

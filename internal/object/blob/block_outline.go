@@ -1,8 +1,10 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 )
 
@@ -38,6 +40,11 @@ func blockStateOf(h *head, s stage) blockState {
 	return state
 }
 
+// committed leaves out the uncommitted blocks.
+func (s blockState) committed() blockState {
+	return blockState{layoutID: s.layoutID, born: s.born, size: s.size}
+}
+
 func (s *blockState) code(c *codec) {
 	number(c, &s.layoutID)
 	number(c, &s.born)
@@ -68,6 +75,7 @@ type outlinePage struct {
 	pieces   []Piece
 	more     bool
 	next     Place
+	since    []Ticks // From format 10, the listedSince of each piece, if those are of uncommitted blocks.
 }
 
 func (p *outlinePage) code(c *codec) {
@@ -76,6 +84,9 @@ func (p *outlinePage) code(c *codec) {
 	list(c, &p.pieces, (*Piece).code)
 	c.flag(&p.more)
 	p.next.code(c)
+	if len(p.since) > 0 || c.decoding && c.in.Len() > 0 {
+		list(c, &p.since, func(at *Ticks, c *codec) { number(c, at) })
+	}
 }
 
 // blockSources returns what a block list would take its blocks from. An import takes none from the blob.
@@ -120,7 +131,8 @@ func outline(b *rows, a *outlineArgs) (page outlinePage, err error) {
 func (b *stages) outline(page *outlinePage, s stage, from []byte) error {
 	cursor := b.tx.Scan(b.blockKeys(s, from))
 	for read := 0; cursor.Next(); {
-		pieces, err := currentBlock(cursor)
+		var listed listedSince
+		pieces, err := currentBlock(cursor, &listed)
 		if err != nil {
 			return err
 		} else if read >= stepPieces {
@@ -128,6 +140,9 @@ func (b *stages) outline(page *outlinePage, s stage, from []byte) error {
 			break
 		}
 		page.pieces, read = outlined(page.pieces, pieces), read+len(pieces)
+		if b.tx.Format().AtLeast(format.V10) {
+			page.since = append(page.since, listed.at)
+		}
 	}
 	if err := cursor.Err(); err != nil {
 		return err
@@ -135,55 +150,63 @@ func (b *stages) outline(page *outlinePage, s stage, from []byte) error {
 	return b.reservePieces(len(page.pieces))
 }
 
-// outliner gathers the outlines of one state of a blob.
+// outliner gathers the outlines of a blob as it was at its first step. So the uncommitted blocks come first.
 type outliner struct {
 	ref   Ref
 	args  outlineArgs
 	first *outlinePage
-
-	onlyCommitted bool
 }
 
-// blocks fails with errOvertaken if the blob is not as it was at the first call.
+// blocks fails with errOvertaken if it can no longer tell what they were.
 func (o *outliner) blocks(ctx context.Context, which BlockSource) ([]block, error) {
 	var all []Piece
+	stageChanged := false
 	o.args.which, o.args.from = which, Place{}
 	for more := true; more; {
 		page := new(outlinePage)
 		if err := step(ctx, o.ref, outlineCommand, &o.args, page); err != nil {
 			return nil, err
 		}
-		if o.first == nil {
-			o.first = page
-		} else if !o.sees(page.state) {
+		o.first = cmp.Or(o.first, page)
+		switch first := o.first.state; {
+		case page.state == first:
+		case o.args.forCommit || page.state.committed() != first.committed():
 			return nil, errOvertaken
+		case which == Committed:
+		case page.state.stageID != first.stageID || len(page.since) != len(page.pieces):
+			return nil, errOvertaken
+		default:
+			page.pieces, stageChanged = page.listedAt(first.stagedAt), true
 		}
 		all, more, o.args.from = outlined(all, page.pieces), page.more, page.next
 	}
-	if which == Uncommitted {
-		return blocksOf(all), nil
+	if which == Committed {
+		return namedBlocksOf(all, o.first.state.born), nil
+	} else if stageChanged && len(all) != o.first.state.staged { // One has gone, or has been replaced by one of another length.
+		return nil, errOvertaken
 	}
-	return namedBlocksOf(all, o.first.state.born), nil
+	return blocksOf(all), nil
 }
 
-// sees lets blocks be put while only the committed ones are listed.
-func (o *outliner) sees(state blockState) bool {
-	first := o.first.state
-	if o.onlyCommitted {
-		state.stageID, state.stagedAt, state.staged = first.stageID, first.stagedAt, first.staged
+// listedAt returns the uncommitted blocks that a listing at a time would have shown as they are.
+func (p *outlinePage) listedAt(at Ticks) (pieces []Piece) {
+	for i, piece := range p.pieces {
+		if p.since[i] <= at {
+			pieces = append(pieces, piece)
+		}
 	}
-	return state == first
+	return pieces
 }
 
 func blockListInSteps(ctx context.Context, r Ref, a blockListArgs) (BlockList, error) {
 	return unlessOvertaken(func() (l BlockList, err error) {
-		o := outliner{ref: r, args: outlineArgs{blockListArgs: a}, onlyCommitted: a.which == Committed}
+		o := outliner{ref: r, args: outlineArgs{blockListArgs: a}}
 		var committed, staged []block
-		if a.which&Committed != 0 {
-			committed, err = o.blocks(ctx, Committed)
-		}
-		if err == nil && a.which&Uncommitted != 0 {
+		if a.which&Uncommitted != 0 {
 			staged, err = o.blocks(ctx, Uncommitted)
+		}
+		if err == nil && a.which&Committed != 0 {
+			committed, err = o.blocks(ctx, Committed)
 		}
 		if err != nil {
 			return l, err

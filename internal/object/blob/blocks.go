@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 )
@@ -58,6 +59,18 @@ func (s stage) leastID() []byte {
 	return PositionID(s.start)
 }
 
+// listedSince says since when an uncommitted block has had its ID and its length. It is zero if a rename has brought the block,
+// or if that was put before format 10. By it, a listing in steps leaves out what has been put since its first.
+type listedSince struct{ at Ticks }
+
+func (*listedSince) code(*codec) {}
+
+func (l *listedSince) codeAfterPieces(c *codec) {
+	if l.at != 0 || c.decoding && c.in.Len() > 0 {
+		number(c, &l.at)
+	}
+}
+
 // stages keeps a blob's uncommitted blocks.
 type stages struct{ *rowStore }
 
@@ -80,10 +93,14 @@ func (b *stages) blockKeys(s stage, from []byte) keys.Interval {
 
 // stagedBlock returns nil if the stage has no block with that ID, and refuses an ID that it cannot have.
 func (b *stages) stagedBlock(s stage, id []byte) (block, error) {
+	return b.loadBlock(s, id, new(listedSince))
+}
+
+func (b *stages) loadBlock(s stage, id []byte, listed *listedSince) (block, error) {
 	if bytes.Compare(id, s.leastID()) < 0 {
 		return nil, errBlockIDLength
 	}
-	pieces, _, err := b.get(b.blockKey(s, id), &none{})
+	pieces, _, err := b.get(b.blockKey(s, id), listed)
 	return pieces, err
 }
 
@@ -117,7 +134,7 @@ func (b *stages) stagedBlocks(s stage, limit int) ([]block, error) {
 	var blocks []block
 	cursor := b.tx.Scan(b.blockKeys(s, nil))
 	for cursor.Next() {
-		pieces, err := currentBlock(cursor)
+		pieces, err := currentBlock(cursor, &none{})
 		if err == nil {
 			err = b.reservePieces(len(pieces))
 		}
@@ -232,7 +249,8 @@ func (b *stages) stageBlock(k block) error {
 	if s.blocks == 0 {
 		s = stage{id: b.now, idBytes: blockIDLength(id)}
 	}
-	earlier, err := b.stagedBlock(s, id)
+	var listed listedSince
+	earlier, err := b.loadBlock(s, id, &listed)
 	switch replacing := earlier != nil; {
 	case err != nil:
 		return err
@@ -243,7 +261,10 @@ func (b *stages) stageBlock(k block) error {
 	case !replacing:
 		s.blocks++
 	}
-	b.put(b.blockKey(s, id), &none{}, k, 0)
+	if (!earlier.isWhole() || lengthOf(earlier) != lengthOf(k)) && b.tx.Format().AtLeast(format.V10) {
+		listed.at = b.now
+	}
+	b.put(b.blockKey(s, id), &listed, k, 0)
 	b.saveStage(s)
 	return nil
 }

@@ -25,8 +25,8 @@ func (k block) orMark(id []byte) block {
 }
 
 // currentBlock returns the uncommitted block at a cursor, or its mark. That outlives the cursor's next move.
-func currentBlock(cursor partition.Cursor) (block, error) {
-	pieces, err := parseCurrent(cursor, &none{})
+func currentBlock(cursor partition.Cursor, fields message) (block, error) {
+	pieces, err := parseCurrent(cursor, fields)
 	_, name := keys.Split(cursor.Key())
 	return block(pieces).orMark(name[1+numberBytes:]), err
 }

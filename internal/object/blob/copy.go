@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 )
 
@@ -41,12 +40,8 @@ func takeSnapshot(b *rows, a *Conditions, edit func(taken *Properties)) (Receipt
 		return Receipt{}, err
 	}
 	taken := &head{Properties: h.Properties, layout: h.layout, key: b.key(snapshotRow, int64(b.now))}
-	if h.Type == BlockBlob && h.tailFrom > 0 && b.tx.Format().AtLeast(format.V9) {
-		b.layouts.share(&h.layout, sharerID(taken))
-	} else if pieces, err := b.layouts.pieces(h, 0, h.Size); err != nil {
+	if err := b.layouts.setApart(taken); err != nil {
 		return Receipt{}, err
-	} else {
-		taken.layout = b.layouts.newLayout(pieces, h.born)
 	}
 	taken.Lease, taken.History, taken.Immutability = Lease{}, History{}, Immutability{}
 	edit(&taken.Properties)

@@ -226,7 +226,7 @@ func (b *stages) addStaged(m *Movable, s stage, a *movableArgs) error {
 	}
 	cursor := b.tx.Scan(b.blockKeys(s, a.from.blockID))
 	for cursor.Next() {
-		pieces, err := currentBlock(cursor)
+		pieces, err := currentBlock(cursor, &none{})
 		if err := cmp.Or(err, b.reservePieces(len(pieces))); err != nil {
 			return err
 		}

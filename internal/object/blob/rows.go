@@ -32,8 +32,13 @@ const (
 // formatVersion is the first byte of every row's value.
 const formatVersion = 2
 
-// maxSingleDeletes is how many rows are worth deleting one by one.
-const maxSingleDeletes = 128
+const (
+	// Rows are worth deleting one by one if an interval has so few, and until a command has read so much to find their keys.
+	maxSingleDeletes, maxRetiredBytes = 128, 4 << 20
+
+	// discardEffort is what a discard counts for in a step. Its record is short, but every scan looks through those that are not yet flushed.
+	discardEffort = 4 << 10
+)
 
 func chargeFor(key []byte, row partition.Row) int {
 	return partition.WriteCost(len(key), len(row.Value), len(row.Spans))
@@ -48,6 +53,9 @@ type record struct {
 func (r *record) code(c *codec) {
 	r.fields.code(c)
 	list(c, &r.pieces, (*Piece).codeStored)
+	if listed, isBlock := r.fields.(*listedSince); isBlock {
+		listed.codeAfterPieces(c)
+	}
 }
 
 // payload returns what follows a stored value's version.
@@ -85,6 +93,8 @@ type rowStore struct {
 	now, run Ticks // Calendar time, which no two writes share, and run time.
 	locked   bool
 	written  int // Bytes, as charged.
+
+	retiredBytes, discards int // What retire has read, and how often it has discarded.
 }
 
 // rows is one command's view of a blob. Its own methods deal with heads, and its parts with the other kinds of row.
@@ -176,6 +186,9 @@ func (b *rowStore) delete(key []byte) {
 // and so must be refused.
 func (b *rowStore) overdrawn() bool { return b.written > partition.MaxWriteBytes }
 
+// hasDoneAStep reports that the command should leave the rest of some long work to another.
+func (b *rowStore) hasDoneAStep() bool { return b.written+b.discards*discardEffort >= partition.MaxStepBytes }
+
 // retire removes the rows in an interval, whose keys must never be used again.
 func (b *rowStore) retire(within keys.Interval) error { return b.retireBy(within, maxSingleDeletes) }
 
@@ -184,7 +197,9 @@ func (b *rowStore) retireBy(within keys.Interval, maxDeletes int) error {
 	var doomed [][]byte
 	cursor := b.tx.Scan(within)
 	for cursor.Next() {
-		if len(doomed) == maxDeletes {
+		b.retiredBytes += chargeFor(cursor.Key(), cursor.Row())
+		if len(doomed) == maxDeletes || b.retiredBytes > maxRetiredBytes {
+			b.discards++
 			b.written += partition.WriteCost(len(within.Start), len(within.End), 0)
 			b.tx.Discard(within)
 			return nil

@@ -3,10 +3,11 @@ package blob
 import (
 	"bytes"
 
+	"strake/internal/format"
 	"strake/internal/partition/keys"
 )
 
-// A flush or an append only adds segments, so a previous version of such a blob needs no copy of them. Nor, from format 9, does a block blob's snapshot. It keeps the
+// A flush or an append only adds segments, so a previous version of such a blob needs no copy of them. Nor, from format 9, does a snapshot. It keeps the
 // layout's ID, and its tailFrom says how many are its own. Each head that shares a layout has a row that says so.
 // These sort by falling tailFrom, so the first tells which segments are still needed.
 
@@ -34,6 +35,29 @@ func (b *layouts) share(l *layout, version Ticks) {
 		b.put(b.ownerKey(l), &none{}, nil, 0)
 		b.put(b.sharerKey(l, version), &none{}, nil, 0)
 	}
+}
+
+// setApart keeps a new snapshot, which has its blob's layout, from the blob's later changes.
+// An append blob's is shared only if it is long, since shared segments cannot be packed.
+func (b *layouts) setApart(taken *head) error {
+	mayShare, limit := taken.Type != PageBlob && taken.tailFrom > 0 && b.tx.Format().AtLeast(format.V9), maxPieces
+	if mayShare {
+		limit = stepPieces
+	}
+	if !mayShare || taken.Type == AppendBlob {
+		pieces, reached, err := b.somePieces(taken, 0, taken.Size, limit)
+		switch {
+		case err != nil:
+			return err
+		case reached == taken.Size:
+			taken.layout = b.newLayout(pieces, taken.born)
+			return nil
+		case !mayShare:
+			return errTooFragmented
+		}
+	}
+	b.share(&taken.layout, sharerID(taken))
+	return nil
 }
 
 // dropLayout removes the segments that no head but h needs.

@@ -74,7 +74,7 @@ func (b *rows) sweepSnapshots(sweep Sweep) (pending bool, _ error) {
 		if sweep == BlobAlone {
 			return false, errSnapshots
 		}
-		pending = b.written >= partition.MaxStepBytes
+		pending = b.hasDoneAStep()
 		if pending && !b.trailer.policy.Guarded { // None of the others can be protected.
 			break
 		}
@@ -131,7 +131,7 @@ func advanceSweep(b *rows) (more bool, _ error) {
 	b.trailer.capture = s.capture
 	cursor := b.tx.Scan(keys.Interval{Start: b.key(liveRow), End: b.key(liveRow, int64(s.at)+1)})
 	for cursor.Next() {
-		if b.written >= partition.MaxStepBytes {
+		if b.hasDoneAStep() {
 			b.put(b.key(sweepRow), &s, nil, sweepGrace) // This brings the collector back.
 			return true, nil
 		}

@@ -151,3 +151,27 @@ func TestARestoreMovesOnlyTheTimerOfAPendingSweep(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStepOfADeleteReadsAllTheSegmentsOfManySnapshots(t *testing.T) {
+	const snapshots, segments = 40, maxSingleDeletes + 1
+	f, large := newFixture(t), make([]byte, maxInlineBytes)
+	f.ok(f.put(Creation{Type: BlockBlob}))
+	for range snapshots { // Each has a long layout of its own, and a segment is as large as one of many pieces.
+		transfer := NewTransfer()
+		for i := range int64(segments) {
+			must.Succeed(t, transfer.Copy(t.Context(), f.ref, BlockBlob, []Piece{{Offset: i * maxInlineBytes, Length: maxInlineBytes, Inline: large}}))
+		}
+		f.ok(transfer.Commit(t.Context(), f.ref, Properties{Type: BlockBlob, Size: segments * maxInlineBytes}, Conditions{}))
+		f.ok(f.ref.Snapshot(t.Context(), nil, Conditions{}))
+	}
+	f.store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+		f.store.TakeWork()
+		reply, err := run()
+		if walked := f.store.TakeWork().Walked; walked > maxRetiredBytes/maxInlineBytes+10*snapshots {
+			t.Errorf("%s has read %d rows", command.Name, walked)
+		}
+		return reply, err
+	}
+	must.Succeed(t, f.ref.Delete(t.Context(), &Deletion{Sweep: WithSnapshots}))
+	f.expectRows(0)
+}
