@@ -121,7 +121,7 @@ func (c *call) attemptCopy(copier *Copier) error {
 		return err
 	}
 	p.MarkAsFile(p.IsFile() && s.isAt(c.ref), c.Format) // A file that is restored from its own history stays one.
-	if err := c.verifySource(content, &wishes.sums); err != nil {
+	if err := c.verifySource(s, content, &wishes.sums); err != nil {
 		return err
 	}
 	var receipt blob.Receipt
@@ -165,14 +165,14 @@ func (s source) locate(ctx context.Context) (*blob.Content, error) {
 }
 
 // verifySource reads the source through, if the client has said what it must sum to.
-func (c *call) verifySource(content *blob.Content, sums *checksums) error {
+func (c *call) verifySource(s source, content *blob.Content, sums *checksums) error {
 	if sums.wantMD5 == nil && sums.wantCRC64 == nil {
 		return nil
 	}
 	if content.Range.Len() > maxVerifiedBytes {
 		return &rest.Error{Code: "CannotVerifyCopySource", Status: http.StatusConflict, Detail: "A source's checksum is verified for at most 256 MiB."}
 	}
-	reader, err := c.open(content, 0)
+	reader, err := c.open(s, content, 0)
 	if err != nil {
 		return err
 	}

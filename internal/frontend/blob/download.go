@@ -61,11 +61,14 @@ type window struct {
 	err  error
 }
 
-// open starts reading content, which has just come from its owner. It reserves so many bytes besides, for what the
+// open starts reading content, which has just come from the owner of a blob. It reserves so many bytes besides, for what the
 // caller does with the result, which the caller closes.
-func (c *call) open(content *blob.Content, besides int64) (*download, error) {
+func (c *call) open(of source, content *blob.Content, besides int64) (*download, error) {
 	d := newDownload(c, content)
-	if err := c.r.ReserveToRead(min(d.unasked.Len(), windowsAhead*windowBytes) + besides); err != nil {
+	if content.InParts {
+		d.locateIn(c, of, content)
+	}
+	if err := c.r.ReserveToRead(min(d.unasked.Len()+d.unlocated.Left.Len(), windowsAhead*windowBytes) + besides); err != nil {
 		d.Close()
 		return nil, err
 	}
@@ -77,11 +80,19 @@ func openForClient(c *call, content *blob.Content) *download {
 	d := newDownload(c, content)
 	c.r.TakeTurnsInRange(blob.RangeStart(c.ref))
 	d.transfer = c.r.BeginTransfer()
-	snapshot, contexts := c.in.snapshot("snapshot"), c.r.ChunkContexts()
-	d.hold, d.locate = c.Hold, readerOf(content, func(within blob.Range) (*blob.Content, error) {
-		return c.ref.Read(contexts(), snapshot, within, blob.Conditions{})
-	})
+	d.locateIn(c, ownSource(c), content)
 	return d
+}
+
+// ownSource is the blob that a read is addressed to.
+func ownSource(c *call) source { return source{ref: c.ref, snapshot: c.in.snapshot("snapshot")} }
+
+// locateIn lets the download ask for parts of the content, which has come from that blob.
+func (d *download) locateIn(c *call, of source, content *blob.Content) {
+	contexts := c.r.ChunkContexts()
+	d.hold, d.locate = c.Hold, readerOf(content, func(within blob.Range) (*blob.Content, error) {
+		return of.ref.Read(contexts(), of.snapshot, within, blob.Conditions{})
+	})
 }
 
 // isSmall reports whether content is read within its request's own time limit. Each window of any other has a limit of its own.
@@ -224,8 +235,6 @@ func (d *download) fill() error {
 func (d *download) fillFromNextPart() error {
 	if d.unlocated.Left.Len() == 0 {
 		return io.EOF
-	} else if d.locate == nil {
-		return errTooFragmented
 	}
 	part, err := d.unlocated.Next(d.locate)
 	if err != nil {

@@ -67,7 +67,7 @@ func (c *call) getBlob() error {
 	if c.in.invalid != nil {
 		return c.in.invalid
 	}
-	content, err := readForClient(c, snapshot, within, k)
+	content, err := source{c.ref, snapshot, k}.read(c.r.Context(), within)
 	if validator := c.r.Header("If-Range"); validator != "" && within != (blob.Range{}) {
 		if whole, wholeErr := c.wholeIfChanged(validator, content, err, snapshot, k); whole != nil || wholeErr != nil {
 			content, err, within = whole, wholeErr, blob.Range{}
@@ -89,11 +89,6 @@ func (c *call) getBlob() error {
 	return c.sendContent(content, proof)
 }
 
-// readForClient leaves a download to find its pieces as it goes, if they are too many for one command.
-func readForClient(c *call, snapshot blob.Ticks, within blob.Range, k blob.Conditions) (*blob.Content, error) {
-	return blob.ReadAnySize(within, func(part blob.Range) (*blob.Content, error) { return c.ref.Read(c.r.Context(), snapshot, part, k) })
-}
-
 // wholeIfChanged follows the read of a range, which gave part or partErr. It returns the whole blob unless that is
 // the one that If-Range names. A date names none, since a blob can change twice in a second.
 func (c *call) wholeIfChanged(validator string, part *blob.Content, partErr error, snapshot blob.Ticks, k blob.Conditions) (*blob.Content, error) {
@@ -103,7 +98,7 @@ func (c *call) wholeIfChanged(validator string, part *blob.Content, partErr erro
 	if partErr == nil && named(part) || partErr != nil && rest.CodeOf(partErr) != blob.InvalidRange {
 		return nil, nil
 	}
-	whole, err := readForClient(c, snapshot, blob.Range{}, k)
+	whole, err := source{c.ref, snapshot, k}.read(c.r.Context(), blob.Range{})
 	if err != nil || partErr != nil && named(whole) {
 		return nil, err
 	}
@@ -156,7 +151,7 @@ func sourceOf(c *call, content *blob.Content) (*download, error) {
 
 // readWhole reserves so many bytes besides, as open does.
 func readWhole(c *call, content *blob.Content, besides int64) ([]byte, error) {
-	source, err := c.open(content, besides)
+	source, err := c.open(ownSource(c), content, besides)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -163,6 +164,11 @@ func (c *call) relyOn(s source, content *blob.Content) {
 	}
 }
 
+// read leaves a download to find the pieces as it goes, if they are too many for one command.
+func (s source) read(ctx context.Context, within blob.Range) (*blob.Content, error) {
+	return blob.ReadAnySize(within, func(part blob.Range) (*blob.Content, error) { return s.ref.Read(ctx, s.snapshot, part, s.conditions) })
+}
+
 func (s source) isAt(to blob.Ref) bool {
 	return s.ref.Container.Account == to.Container.Account && s.ref.Container.Name == to.Container.Name && s.ref.Name == to.Name
 }
@@ -181,12 +187,12 @@ func (c *call) openSource() (*payload, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := s.ref.Read(c.r.Context(), s.snapshot, within, s.conditions)
+	content, err := s.read(c.r.Context(), within)
 	if err != nil {
 		return nil, sourceFailure(err)
 	}
 	c.relyOn(s, content)
-	reader, err := c.open(content, receiveBytes(content.Range.Len()))
+	reader, err := c.open(s, content, receiveBytes(content.Range.Len()))
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
 	"strake/internal/rpc"
 )
 
@@ -37,15 +38,16 @@ func ProlongWrite(r *rest.Request, to blob.Ref) error {
 
 var (
 	errChangedMidway = rpc.Errorf(rpc.Unavailable, "the blob has changed while it was read in parts")
+	signsOfChange    = []string{blob.InvalidRange, "BlobNotFound", "BlobArchived", catalog.Containers.NotFound}
 	errTooFragmented = rest.Fail("BlobTooFragmented", "")
 )
 
-// readerOf reads parts of one state of a blob.
+// readerOf reads parts of one state of a blob. A part that is refused shows only that the blob has left that state.
 func readerOf(whole *blob.Content, read func(blob.Range) (*blob.Content, error)) func(blob.Range) (*blob.Content, error) {
 	modified := whole.Modified
 	return func(within blob.Range) (*blob.Content, error) {
 		part, err := read(within)
-		if err == nil && (part.Modified != modified || part.Range != within) || rest.CodeOf(err) == blob.InvalidRange {
+		if err == nil && (part.Modified != modified || part.Range != within) || slices.Contains(signsOfChange, rest.CodeOf(err)) {
 			return nil, errChangedMidway
 		}
 		return part, err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 
 	"strake/internal/object/blob"
 	"strake/internal/tools/importer/source"
+	"strake/internal/wait"
 )
 
 // sender has several writes of one block blob under way.
@@ -103,8 +105,10 @@ func (t *transfer) writeBlocks(ctx context.Context, c *content, blocks []source.
 	s, private := newSender(ctx), blob.NewTransfer()
 	err = t.stage(s, private, c, blocks, choices)
 	if err = cmp.Or(s.group.Wait(), err); err == nil {
+		deadlines := wait.Deadlines{Parent: ctx, Limit: commandTimeout}
+		stepwise := blob.Renewing(t.ref, func() (context.Context, error) { return deadlines.From(time.Now()), ctx.Err() })
 		err = t.write(ctx, func(ctx context.Context, k blob.Conditions) (blob.Receipt, error) {
-			return private.ImportBlockList(ctx, t.ref, choices, t.attributes, k)
+			return private.ImportBlockList(ctx, stepwise, choices, t.attributes, k)
 		})
 	}
 	if err != nil {

@@ -161,7 +161,7 @@ func readSteadily(ctx context.Context, within blob.Range, locate locator, read b
 	data := bytes.NewBuffer(make([]byte, 0, within.Len()+bytes.MinRead))
 	for within.Len() > 0 && err == nil {
 		err = persist(ctx, func(ctx context.Context) error {
-			found, err := locate(ctx, within)
+			found, err := (&blob.Parts{Left: within}).Next(func(part blob.Range) (*blob.Content, error) { return locate(ctx, part) })
 			if err != nil {
 				return err
 			}
