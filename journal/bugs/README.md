@@ -207,6 +207,10 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [short-block](short-block.md) | An uncommitted block that a restore by 0.8.0 had shortened commits short. | open |
 | [cpp-sdk-garbles-refusal](cpp-sdk-garbles-refusal.md) | A needless `100 Continue` made Microsoft's C++ SDK throw. | fixed |
 | [long-block-list-gets-413](long-block-list-gets-413.md) | A block list of over 8 MiB got 413, and not Azure's error. | fixed |
+| [snapshots-never-deleted](snapshots-never-deleted.md) | A blob with thousands of long snapshots could not be deleted. | fixed |
+| [listing-starved-by-upload](listing-starved-by-upload.md) | A very large blob's blocks could not be listed while more arrived. | fixed |
+| [leased-create-gets-500](leased-create-gets-500.md) | A Data Lake create that a lease refused got 500, and left directories. | fixed |
+| [steps-forgotten](steps-forgotten.md) | Some requests were refused for a blob of very many pieces, and an import of one timed out. | fixed |
 
 ## Tables, queues and the catalog
 
