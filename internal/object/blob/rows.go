@@ -187,7 +187,9 @@ func (b *rowStore) delete(key []byte) {
 func (b *rowStore) overdrawn() bool { return b.written > partition.MaxWriteBytes }
 
 // hasDoneAStep reports that the command should leave the rest of some long work to another.
-func (b *rowStore) hasDoneAStep() bool { return b.written+b.discards*discardEffort >= partition.MaxStepBytes }
+func (b *rowStore) hasDoneAStep() bool {
+	return b.written+b.discards*discardEffort >= partition.MaxStepBytes
+}
 
 // retire removes the rows in an interval, whose keys must never be used again.
 func (b *rowStore) retire(within keys.Interval) error { return b.retireBy(within, maxSingleDeletes) }
