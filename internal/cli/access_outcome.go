@@ -54,7 +54,7 @@ func awaitReopened(cmd *cobra.Command, client *admin.Client, d account.Decision,
 	for _, a := range s.Accounts([]account.Account{{Name: client.Cluster.Account}}) {
 		names = append(names, a.Name)
 	}
-	outcome := concludeReopening(cmd, client, s, names)
+	outcome := concludeReopening(cmd, client, s, d, names)
 	if outcome.word == accessKept && d.Since < d.LeastVersion {
 		outcome.word = accessUnchanged
 	}
@@ -62,9 +62,9 @@ func awaitReopened(cmd *cobra.Command, client *admin.Client, d account.Decision,
 }
 
 // concludeReopening is for accounts that are open again. It brings the cluster's description up to date too.
-func concludeReopening(cmd *cobra.Command, client *admin.Client, s account.Snapshot, names []string) accessOutcome {
+func concludeReopening(cmd *cobra.Command, client *admin.Client, s account.Snapshot, d account.Decision, names []string) accessOutcome {
 	warnOfHeldRules(cmd, s)
-	renewed, kept := s.SortByReopening(names)
+	renewed, kept := s.SortByReopening(names, d)
 	if own := client.Cluster.Account; slices.Contains(renewed, own) || slices.Contains(kept, own) && hasForgottenKeys(client) {
 		recordOwnKeys(cmd, client)
 	}

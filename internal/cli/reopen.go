@@ -185,11 +185,11 @@ be treated otherwise. It leaves an open account alone, and can be run again.`,
 		if slices.Contains(closed, client.Cluster.Account) {
 			forgetKeys(cmd, client, choice)
 		}
-		opened, err := reopenAccounts(cmd, client, registry, choice, args)
+		opened, d, err := reopenAccounts(cmd, client, registry, choice, args)
 		if err != nil {
 			return err
 		}
-		outcome := concludeReopening(cmd, client, opened, closed)
+		outcome := concludeReopening(cmd, client, opened, d, closed)
 		return report(cmd, map[string]any{"reopened": closed, "access": outcome}, "Reopened %s. %s", strings.Join(closed, ", "), outcome.explain())
 	})
 }
@@ -209,29 +209,28 @@ func closedAmong(ctx context.Context, client *admin.Client, registry *account.Re
 	return slices.DeleteFunc(s.Closed(registry.Configured), func(name string) bool { return len(names) > 0 && name != names[0] }), nil
 }
 
-// reopenAccounts returns the rows as that has left them.
-func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.Registry, choice account.Choice, names []string) (s account.Snapshot, err error) {
+// reopenAccounts returns the rows as that has left them, and the decision if the leader has carried one out.
+func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.Registry, choice account.Choice, names []string) (s account.Snapshot, d account.Decision, err error) {
 	ctx := cmd.Context()
 	if len(names) > 0 {
 		if _, err := client.Decide(ctx, account.AsBefore); err != nil { // The next loss must close it again.
-			return s, err
+			return s, d, err
 		}
 		if err := registry.Reopen(ctx, names[0], choice); err != nil {
-			return s, err
+			return s, d, err
 		}
 		if s, err = account.Load(ctx, registry.Executor, s); err == nil {
 			err = cmp.Or(s.CheckOpen(names[0]), s.ExemptLaterRows(ctx, registry.Executor))
 		}
-		return s, err
+		return s, d, err
 	}
 	const timeout = time.Minute
-	d, err := client.Decide(ctx, choice)
-	if err != nil {
-		return s, err
+	if d, err = client.Decide(ctx, choice); err != nil {
+		return s, d, err
 	}
 	s, open := client.AwaitReopened(ctx, d, timeout)
 	if !open {
 		err = errors.New("some accounts are still closed, and the leader goes on with them; strake status names them, and any ranges that they wait for")
 	}
-	return s, err
+	return s, d, err
 }

@@ -14,14 +14,14 @@ The same report was false if another command had kept an account meanwhile, or i
 
 Without the first answer the command gives no order. Without the second it fails, and names `strake account reopen`. Only a leader of 0.8.0, which cannot answer, is still presumed to have lost something, and only for keeping access.
 
-The report is read from the rows. An account counts as renewed if its own confirmation is later than the loss, and is not marked as kept.
+The report is read from the rows, which now say whether an account was last kept or renewed. Comparing the keys before and after was the first idea, but the rows often cannot be read before the leader has begun.
 
-Comparing the keys before and after was the first idea, but the rows often cannot be read before the leader has begun. The mark is on the kept accounts, and not on the renewed ones, because a leader of 0.9.0 renews without any mark.
+The first fix marked only the kept accounts, because a leader of 0.9.0 renews without any mark. An independent test then showed that such a leader also confirms accounts with no mark after a rebuild that loses nothing, which was reported as a renewal, in 3 runs of 3. An unmarked confirmation now counts as a renewal only if the decision renews every account.
 
 ## Tests
 
-`TestAnUnansweredQuestionIsNotTakenForALoss` and `TestTheOutcomeIsWhatWasDoneToTheAccounts`.
+`TestAnUnansweredQuestionIsNotTakenForALoss`, `TestTheOutcomeIsWhatWasDoneToTheAccounts` and `TestAConfirmationWithNoMarkIsARenewalOnlyIfNothingElseCouldHaveMadeIt`.
 
 ## Cost
 
-A field in the account's row, which earlier releases may drop. If `account reopen NAME --keep-access` of 0.9.0 runs beside a renewal, that account is still reported as renewed.
+Two fields in the account's row, which earlier releases may drop. If `account reopen NAME --keep-access` of 0.9.0 runs beside a renewal, that account is still reported as renewed.

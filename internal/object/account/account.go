@@ -120,8 +120,9 @@ type record struct {
 	RenewedTerm uint32 `cbor:"RenewedTerm,omitempty"` // See Snapshot.IsRenewedIn. It too needs format 9.
 	HeardTerm   uint32 `cbor:"HeardTerm,omitempty"`   // A secondary has begun to follow a renewal of this term. If 0.9.0 drops it, that begins again.
 
-	// KeptAt is the least version at which it was last confirmed with no renewal. It serves only to report that, so an earlier release may drop it.
-	KeptAt uint64 `cbor:"KeptAt,omitempty"`
+	// One of these is the least version at which it was last confirmed. They serve only to report how, so an earlier release may drop them.
+	KeptAt    uint64 `cbor:"KeptAt,omitempty"`
+	RenewedAt uint64 `cbor:"RenewedAt,omitempty"`
 }
 
 // withSettings returns an account with all that the record says of it, but for its keys.

@@ -87,21 +87,26 @@ func (s Snapshot) confirmedForAll() uint64 {
 
 // confirm always raises the number, which is how a site that takes no writes knows to allow the change.
 func (s Snapshot) confirm(r record, after Choice) record {
-	r.Confirmed, r.KeptAt = max(r.Confirmed, s.LeastVersion())+1, 0
-	if after != Renew {
-		r.KeptAt = s.LeastVersion()
+	r.Confirmed, r.KeptAt, r.RenewedAt = max(r.Confirmed, s.LeastVersion())+1, s.LeastVersion(), 0
+	if after == Renew {
+		r.KeptAt, r.RenewedAt = 0, s.LeastVersion()
 	}
 	return r
 }
 
 // SortByReopening says of open accounts which have had their access renewed since the last loss. One that has been made since is neither.
-func (s Snapshot) SortByReopening(names []string) (renewed, kept []string) {
+// A leader of 0.9.0 leaves no mark. Its confirmation counts as a renewal only if d, which it has carried out, allows for nothing else.
+func (s Snapshot) SortByReopening(names []string, d Decision) (renewed, kept []string) {
+	least := s.LeastVersion()
 	for _, name := range names {
 		switch r, _ := s.find(name); {
-		case s.LeastVersion() == 0 || r.Confirmed < s.LeastVersion() || r.KeptAt == s.LeastVersion():
+		case least == 0 || r.Confirmed < least || r.KeptAt == least:
 			kept = append(kept, name)
-		case r.Confirmed > s.LeastVersion():
+		case r.Confirmed == least:
+		case r.RenewedAt == least || d == Decision{least, least, Renew}:
 			renewed = append(renewed, name)
+		default:
+			kept = append(kept, name)
 		}
 	}
 	return renewed, kept

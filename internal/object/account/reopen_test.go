@@ -335,3 +335,29 @@ func TestARenewalSparesWhatTheLastReleaseAddsAfterIt(t *testing.T) {
 		c.expectClosed("acme", own, "later")
 	}
 }
+
+func TestAConfirmationWithNoMarkIsARenewalOnlyIfNothingElseCouldHaveMadeIt(t *testing.T) {
+	c := newLossy(t, format.V9)
+	isRenewed := func(d Decision, dropMarks bool) bool {
+		must.Succeed(t, c.CarryOut(t.Context(), d))
+		if r, _ := c.snapshot().find("acme"); dropMarks { // As 0.9.0 stores it.
+			r.KeptAt, r.RenewedAt = 0, 0
+			must.Succeed(t, c.snapshot().store(t.Context(), c.rows, r))
+		}
+		renewed, _ := c.snapshot().SortByReopening([]string{"acme"}, d)
+		return len(renewed) == 1
+	}
+	rebuild := func(d Decision) Decision {
+		return d.AfterRebuild(d.LeastVersion, c.rows.LeastVersion.Add(loss), AsBefore)
+	}
+	d := c.lose(Renew)
+	if !isRenewed(d, true) {
+		t.Error("a renewal by 0.9.0 is not reported")
+	}
+	if isRenewed(rebuild(d), true) {
+		t.Error("a rebuild that has lost nothing is reported as a renewal")
+	}
+	if !isRenewed(rebuild(c.lose(Renew)), false) {
+		t.Error("a renewal that has been finished after a rebuild is not reported")
+	}
+}
