@@ -248,6 +248,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | --- | --- |
 | [bugs](bugs/README.md) | A file for each bug that a search of the whole system found, and what their fixes cost. |
 | [bugs-found](bugs-found.md) | Each bug that the checks found, its cause, and what now keeps it away. |
+| [admitted-at-78625918](admitted-at-78625918.md) | A verdict on each loss and wrong answer that 0.9.0 admitted. |
 | [admitted-at-4ec3250f](admitted-at-4ec3250f.md) | A verdict on each fault that was admitted at that commit. |
 | [first-fix-costs](first-fix-costs.md) | What the fixes after ee19a51 cost in speed, availability and formats. |
 | [fix-costs](fix-costs.md) | What the fixes since 4ec3250f cost in speed, availability and formats. |

@@ -16,7 +16,7 @@ Every job asks [one gate](../background-jobs.md). Whatever ends a loss holds the
 
 ## Tests
 
-`TestARuleThatALossMayHaveBroughtBackWaitsForAnOperator`, `TestAStepThatStallsThroughALossDeletesNothing` and `TestARebuildThatLosesNothingHoldsNoRule`.
+`TestARuleThatALossMayHaveBroughtBackWaitsForAnOperator`, `TestAStepThatStallsThroughALossDeletesNothing` and `TestARebuildThatLosesNothingHoldsNoRule`. On a whole cluster, `TestAfterARecoveryRulesWaitForAnOperatorAndPurgesGoOn`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Subscriptions come from [the jobs' gate](../background-jobs.md), which fails whi
 
 ## Tests
 
-`TestEventsWaitUntilALossHasBeenAnswered`.
+`TestEventsWaitUntilALossHasBeenAnswered`, and on whole clusters `TestAPromotionThatRenewsAccessCallsNoWebhook`.
 
 ## Cost
 
