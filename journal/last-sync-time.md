@@ -27,22 +27,36 @@ A watermark between the two saw an empty outbox. That is [sync-time-passes-write
 ## Splits, merges, failovers and upgrades
 
 The closed timestamp is the time of a record in the range's log, so it needs no state of its own. A next owner replays it, both halves of a split inherit it with the checkpoint, and a merge keeps the later of two.
-A forced recovery that forgets a range's log forgets its closed timestamps too. It also stops the link, and [ends the promise](#after-an-accepted-loss).
+A forced recovery that forgets a range's log forgets its closed timestamps too. [The date bound](#after-an-accepted-loss) stands in for those.
 
-Nothing new is stored, so this does not wait for format 9. An owner of 0.8.0 ignores the request for a closed timestamp, and is as it was. A secondary of 0.8.0 finds no `AcceptedAt` in the progress, and then hides only a time that is in the future.
+Closed timestamps store nothing new, so they did not wait for format 9. An owner of 0.8.0 ignores the request for a closed timestamp, and is as it was. A secondary of 0.8.0 finds no `AcceptedAt` in the progress, and then hides only a time that is in the future.
 
 ## After an accepted loss
 
 A write after a loss at the primary can be dated before a Last Sync Time that has been published. An independent test showed it on real processes. Both sites' calendars were ten minutes ahead, and the primary's was set back while the secondary was down.
 The primary was then recovered from a coordinator's old disk, which lost its logs. Its next write was dated 9 min 39 s before the time that the secondary showed. It takes both faults, since a range that has lost its log dates its writes by the calendar.
 
-This has not been fixed. The promise was narrowed instead, for these reasons.
+0.9.0 narrowed the promise, for the reasons below. The last option has been built since.
 
 | option | why not |
 | --- | --- |
 | The primary asks the secondary for the time, and passes it before it reopens the account | In that run the recovery had forgotten the link itself, so the primary had nobody to ask. Where it remembers, it would serve nothing until the other site answers. |
 | The secondary withdraws its time when it hears of the loss | It may never hear, and a client may have read the time already. It would also hide the number by which an operator chooses whether to promote. |
 | Every storage node keeps the highest calendar that it has seen, and ranges start from that after a loss | It is the only one that could nearly work. It needs a new stored field and steady writes on every node, and still fails once those nodes are written off. It would date every account's writes in the future after one wrong step. |
+
+### The date bound
+
+Before the leader publishes a time, it has every storage node that is up store a bound above it, and waits for three racks. A range whose checkpoint is from before the latest loss asks the leader for the highest bound of all the nodes that answer, and dates its writes after that.
+Each of the three objections turned out smaller than we had thought.
+
+| objection | what became of it |
+| --- | --- |
+| Steady writes on every node | Only a primary makes them, once for each published time. The bound is raised a second further than needed, so many accounts share a write. A lead of minutes would have saved more, and dated writes that far ahead after every loss. |
+| One wrong step misdates every account | The bound is the published time, and not the highest calendar. The secondary accepts no time that is in its own future, so both sites must be wrong. It is used only after a loss. |
+| It fails once the nodes are written off | It does, but one disk is enough. That is [date-bound-lost](bugs/date-bound-lost.md). |
+
+The bound could have ridden on the nodes' heartbeats, with no new call. But an old leader may raise it until its owners are fenced, so a range needs an answer from after its own takeover.
+The mirror of the metadata would have done for a rebuild, but a forced recovery does not read that.
 
 ### Why every sound rule hides the time in an outage
 
@@ -56,7 +70,7 @@ The primary cannot tell 2 from 3, since a loss may take any record that it has m
 The secondary cannot tell 1 from 2, since it hears nothing in either. It must not show T in 2, so it cannot show T in 1.
 
 So a sound rule does exist, and we know two. The secondary could show the time only while it holds a lease from the primary, which would then wait that out after every accepted loss. Or it could ask the primary to confirm the link before each answer, which needs no clock and no stored state.
-Both take the time away from clients in every outage of the primary, which is when they read from the secondary and need it. Neither was built. The case needs a calendar that has been set back and an accepted loss together, and it stays open.
+Both take the time away from clients in every outage of the primary, which is when they read from the secondary and need it. Neither was built. With the date bound, history 2 needs the loss of every storage disk as well, and that case stays open.
 
 ## The cost
 

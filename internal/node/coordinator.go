@@ -10,6 +10,7 @@ import (
 	"strake/internal/admin/dashboard"
 	"strake/internal/admin/usage"
 	"strake/internal/backup"
+	"strake/internal/base"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/etcd"
 	"strake/internal/health"
@@ -22,6 +23,7 @@ import (
 	"strake/internal/object/site"
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 	streammanager "strake/internal/stream/manager"
 )
 
@@ -133,7 +135,11 @@ func (p *process) watchAccounts(leading coordinator.Term, migration *migrate.Sta
 	go lossless.Finish(leading, executor)
 	courier := site.NewCourier(p.platform.DialOutside, p.format)
 	go courier.Run(term)
-	go site.Linker{Executor: executor, Courier: courier, Frontends: p.frontends, Log: p.log.With("role", "linker")}.Run(term)
+	raiseDateBound := func(ctx context.Context, at base.Ticks) error {
+		_, err := stream.RaiseDateBound.Call(ctx, p.leader, at)
+		return err
+	}
+	go site.Linker{Executor: executor, Courier: courier, Frontends: p.frontends, RaiseDateBound: raiseDateBound, Log: p.log.With("role", "linker")}.Run(term)
 	go account.Revoker{Executor: executor, Log: p.log.With("role", "revoker")}.Run(term)
 	servers := func(ctx context.Context) int { return len(p.frontends(ctx)) }
 	go lifecycle.Runner{Executor: executor, Format: p.format, Servers: servers, Bookmarks: bookmarks, Publish: recorder.NoteRules, Log: p.log.With("role", "lifecycle")}.Run(term)

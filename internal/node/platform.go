@@ -28,6 +28,9 @@ type Platform interface {
 	// NewMember makes a coordinator's part in the replicated store of the managers' state.
 	NewMember(etcd.Config) (Member, error)
 
+	// WallClock reads the machine's calendar.
+	WallClock() time.Time
+
 	// These are as in package host.
 	Uptime() (boot string, elapsed time.Duration)
 	ClockIsSynchronised() bool
@@ -55,6 +58,7 @@ func (osPlatform) Listen(addr string) (net.Listener, error) {
 }
 func (osPlatform) OpenDisk(dir string) (disk.FS, error)         { return disk.OS(dir) }
 func (osPlatform) NewMember(config etcd.Config) (Member, error) { return etcd.New(config) }
+func (osPlatform) WallClock() time.Time                         { return time.Now() }
 func (osPlatform) Uptime() (string, time.Duration)              { return host.Uptime() }
 func (osPlatform) ClockIsSynchronised() bool                    { return host.ClockIsSynchronised() }
 func (osPlatform) Overloaded() func() bool                      { return host.Overloaded() }

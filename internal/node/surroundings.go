@@ -30,7 +30,7 @@ type surroundings struct {
 func (p *process) findSurroundings() error {
 	p.outside = surroundings{
 		network:   p.platform.Network(p.admission.Handshakes(p.internalTLS, "")),
-		wallClock: time.Now, synchronised: p.platform.ClockIsSynchronised, uptime: p.platform.Uptime,
+		wallClock: p.platform.WallClock, synchronised: p.platform.ClockIsSynchronised, uptime: p.platform.Uptime,
 		disk: func(real disk.FS) disk.FS { return real },
 	}
 	if p.config.FaultFile == "" {

@@ -539,6 +539,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [sealed-secondary-takes-over](sealed-secondary-takes-over.md) | A secondary that had lost a blob's bytes was healthy, and took over. | fixed |
 | [sealed-primary-stalls-link](sealed-primary-stalls-link.md) | A link stopped for good after a forced seal, with the wrong advice. | fixed |
 | [resumed-failover-skips-formats](resumed-failover-skips-formats.md) | A failover that was run again did not compare the sites' formats. | fixed |
+| [sync-time-after-loss](sync-time-after-loss.md) | After a loss and a step back of the calendar, writes were dated before the Last Sync Time. | fixed |
+| [date-bound-lost](date-bound-lost.md) | That can still happen once every storage disk of the primary is lost. | open |
 
 ## Maintenance, the status and the dashboard
 

@@ -1,9 +1,11 @@
 package harness
 
 import (
+	"fmt"
 	"time"
 
 	"strake/internal/disk/disktest"
+	"strake/internal/partition"
 )
 
 func (c *Cluster) machine(id string) *machine {
@@ -56,3 +58,15 @@ func (c *Cluster) Heal() { c.Network.Heal() }
 
 // HardDisk is like Disk. It takes 8 ms for everything, and is in use only with Options.HardDisks.
 func (c *Cluster) HardDisk(id string) *disktest.Memory { return c.machine(id).hard }
+
+// SetClocks puts every machine's wall clock so far from the true time, and has the cluster's calendar follow.
+func (c *Cluster) SetClocks(offset time.Duration) {
+	left := offset - time.Duration(c.clockOffset.Swap(int64(offset)))
+	c.Await("the calendar to step", func() error {
+		step, err := partition.AcceptClocks.Call(c.t.Context(), c.Admin.Leader, partition.AcceptRequest{})
+		if left -= step; left.Abs() > time.Second {
+			return fmt.Errorf("%s are left: %v", left, err)
+		}
+		return nil
+	})
+}

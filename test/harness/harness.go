@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,6 +79,8 @@ type Cluster struct {
 	machines map[string]*machine
 
 	firstHost, outsidePorts, others int
+
+	clockOffset atomic.Int64 // See SetClocks.
 }
 
 // Run starts a cluster, waits until it serves, and calls test with the T of its virtual time.

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"strake/internal/admin"
+	"strake/internal/disk/disktest"
 	"strake/internal/object/account"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -15,6 +17,7 @@ import (
 )
 
 // FallBehind notes what the coordinators know now. The returned function is a forced recovery from that, which keeps access.
+// It forces the seals of any logs that have been deleted since.
 func (c *Cluster) FallBehind() (recoverFrom func()) {
 	goBack := c.store.Survivor()
 	return func() {
@@ -25,10 +28,13 @@ func (c *Cluster) FallBehind() (recoverFrom func()) {
 			c.Start(id)
 		}
 		c.Await("the accounts to be reopened", func() error {
+			if _, err := stream.ForceSeals.Call(c.t.Context(), c.Admin.Leader, nil); err != nil {
+				return err
+			}
 			d, err := c.Admin.Decide(c.t.Context(), account.Keep)
 			if err != nil {
 				return err
-			} else if _, open := c.Admin.AwaitReopened(c.t.Context(), d, awaitTimeout/4); !open {
+			} else if _, open := c.Admin.AwaitReopened(c.t.Context(), d, 5*time.Second); !open {
 				return fmt.Errorf("they are closed after %+v", d)
 			}
 			return nil
@@ -41,6 +47,15 @@ func (c *Cluster) FallBehind() (recoverFrom func()) {
 func (c *Cluster) RestartStorage() {
 	c.whileStorageIsDown(func() {})
 	c.AwaitHealthy()
+}
+
+// EmptyStorage restarts every storage node on an empty disk.
+func (c *Cluster) EmptyStorage() {
+	c.whileStorageIsDown(func() {
+		for _, id := range c.IDs(admin.Extent) {
+			c.Disk(id).Restore(disktest.Image{})
+		}
+	})
 }
 
 // LoseBlobBytes restarts the storage nodes without the extents that hold the bytes of blobs. No log is harmed.

@@ -177,6 +177,10 @@ func (p *process) Uptime() (boot string, elapsed time.Duration) {
 	return p.machine.ID + " " + p.bootedAt.String(), time.Since(p.bootedAt)
 }
 
+func (p *process) WallClock() time.Time {
+	return time.Now().Add(time.Duration(p.machine.cluster.clockOffset.Load()))
+}
+
 // Computing takes no virtual time, so processors are never short.
 
 func (*process) ClockIsSynchronised() bool             { return true }

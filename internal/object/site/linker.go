@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/base"
+	"strake/internal/format"
 	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
@@ -40,6 +42,9 @@ type Linker struct {
 	Courier   *Courier
 	Frontends func(context.Context) []rpc.Caller
 	Log       *slog.Logger
+
+	// RaiseDateBound, if set, is called before a time can be shown as the Last Sync Time. See stream.RaiseDateBound.
+	RaiseDateBound func(context.Context, base.Ticks) error
 }
 
 // Run gives each account that has a link its goroutines, until ctx ends.
@@ -170,7 +175,12 @@ func (k *keeper) sync(ctx context.Context) error {
 	case k.link.Seeding:
 		err = errors.Join(err, k.seed(ctx, &progress))
 	case err == nil && proposed != 0 && k.synced.hasEvents == k.hasEvents() && progress.yieldsTo(proposed, present):
-		progress.LastSync = proposed
+		if k.RaiseDateBound != nil && k.known.Format() >= format.V10 {
+			err = k.RaiseDateBound(ctx, proposed)
+		}
+		if err == nil {
+			progress.LastSync = proposed
+		}
 	}
 	progress.Term = k.inForce.Term
 	return errors.Join(err, eventsErr, progress.write(ctx, k.Executor, k.name))

@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 
+	"strake/internal/format"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/server/rangetime"
 	"strake/internal/partition/server/records"
 	"strake/internal/stream"
 )
@@ -34,6 +36,19 @@ func (r *Range) findForgottenBlobs() (shortened bool, err error) {
 	r.logger.Warn("leaving out the writes from the first whose bytes a recovery has forgotten", "records", uses.last-kept)
 	r.Set.EndLogBefore(kept + 1)
 	return true, nil
+}
+
+// passDateBound comes after the replay, and before any checkpoint. A loss since the last of those may have taken closed timestamps
+// with it, which a second site goes on showing. Without one, the range has its own, and the bound would only misdate its writes.
+func (r *Range) passDateBound() error {
+	if r.inheritedBase >= max(r.versions.Base(), r.server.base.ordered.Load()) || !r.server.config.Format.AtLeast(format.V10) {
+		return nil
+	}
+	bound, err := r.Set.DateBound()
+	if err == nil {
+		r.clock.Pass(rangetime.Ticks(bound))
+	}
+	return err
 }
 
 // extentUse says that a row refers to an extent from one record of the log until another, if any, replaces it.

@@ -48,6 +48,7 @@ type Range struct {
 
 	replaying       atomic.Pointer[client.Set] // For heartbeats, which report the progress of a replay.
 	inheritedExpiry rangetime.Ticks            // No row that the range inherited expires earlier. Only the opening uses it.
+	inheritedBase   uint64                     // The least version of the checkpoints that it inherited. Likewise.
 	watchingLog     atomic.Bool                // abandonLogIfStuck is running.
 	logProbedAt     atomic.Int64               // The uptime at which probeLog last logged a record.
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strake/internal/base"
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -41,4 +42,9 @@ func (s *Set) LinkAgain(id stream.ExtentID) (forgotten bool, err error) {
 		return false, err
 	}
 	return false, nil
+}
+
+// DateBound is stream.RecallDateBound.
+func (s *Set) DateBound() (base.Ticks, error) {
+	return stream.RecallDateBound.CallWithin(s.ctx, slowManagerTimeout, s.client.config.Leader, rpc.None{})
 }

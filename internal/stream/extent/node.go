@@ -151,6 +151,7 @@ func (n *Node) register() {
 	serve(n, stream.ListMirror, n.listMirror)
 	serve(n, stream.RecallNodeList, n.recallNodeList)
 	serve(n, stream.SyncNodeList, n.syncNodeList)
+	serve(n, stream.KeepDateBound, n.keepDateBound)
 	serve(n, stream.Inspect, n.inspect)
 	serve(n, stream.AskReport, func(rpc.None) (stream.NodeReport, error) { return n.report(), nil })
 	serve(n, stream.Prove, n.prove)

@@ -145,16 +145,21 @@ func (s *store) writeNodeList(c *nodeList) error {
 	if found := s.loadNodeList(); found != nil && found.digest == c.digest {
 		return s.fs.SyncDir(".") // An earlier attempt may have failed at that step.
 	}
-	const draft = nodeListFile + ".new"
+	return s.replaceFile(nodeListFile, c.stored)
+}
+
+// replaceFile durably writes a small file in the disk's root. A crash leaves the old one or the new.
+func (s *store) replaceFile(name string, content []byte) error {
+	draft := name + ".new"
 	file, err := s.fs.Create(draft)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(c.stored, 0)
+	_, err = file.WriteAt(content, 0)
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return cmp.Or(s.fs.Rename(draft, nodeListFile), s.fs.SyncDir("."))
+	return cmp.Or(s.fs.Rename(draft, name), s.fs.SyncDir("."))
 }
 
 // loadNodeList returns nil if there is none that can be read. Every other node has one too.

@@ -87,6 +87,8 @@ type store struct {
 	nodeListChanged wait.Signal
 	savingNodeList  wait.Slots // Has one, which is held to change savedFetch.
 	savedFetch      atomic.Uint64
+
+	keepingDateBound wait.Slots // Has one, which is held to use that file.
 }
 
 // openStore recovers what a disk holds. The store makes progress once it is started.
@@ -131,6 +133,8 @@ func newStore(node *Config, d Disk) *store {
 		life:            newLifecycle(),
 		nodeListChanged: wait.NewSignal(),
 		savingNodeList:  wait.NewSlots(1),
+
+		keepingDateBound: wait.NewSlots(1),
 	}
 	if d.Hard {
 		s.scheduler = scheduler.ForHardDisk()

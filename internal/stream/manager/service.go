@@ -90,6 +90,9 @@ func NewService(config Config) *Service {
 	demoterOf := func(m *Manager) *demoter { return m.demoter }
 	coordinator.Serve(endpoint, leaderState, stream.SetHardAfter, by(demoterOf, (*demoter).setAge))
 	coordinator.Serve(endpoint, leaderState, stream.Demote, by(demoterOf, (*demoter).demote))
+	datesOf := func(m *Manager) *dateKeeper { return m.dates }
+	coordinator.Serve(endpoint, leaderState, stream.RaiseDateBound, by(datesOf, (*dateKeeper).raise))
+	coordinator.Serve(endpoint, leaderState, stream.RecallDateBound, by(datesOf, (*dateKeeper).recall))
 	coordinator.Serve(endpoint, leaderState, stream.OpenLogs, (*Manager).openLogs)
 	coordinator.Serve(endpoint, leaderState, stream.ListLost, by(salvagerOf, (*salvager).listLost))
 	coordinator.Serve(endpoint, leaderState, stream.ForceSeals, by(salvagerOf, (*salvager).forceSeals))

@@ -160,7 +160,7 @@ func (v *MinVersions) RestoreLocked(from *records.Checkpoint) {
 }
 
 func (v *MinVersions) SaveLocked(to *records.Checkpoint) {
-	to.MinVersions = maps.Collect(v.ByScope().All)
+	to.MinVersions, to.LeastVersion = maps.Collect(v.ByScope().All), v.Base()
 }
 
 // ApplyLocked takes the minimum that a log record raises, which has no Scope if it raises none.

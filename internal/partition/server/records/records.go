@@ -29,17 +29,23 @@ type Checkpoint struct {
 	MinVersions map[string]uint64  `cbor:"Floors"`
 	Attempts    attempts.Horizon   `cbor:"Attempts"`         // Covers those of the records up to Logged.
 	Outbox      []outbox.SavedLane `cbor:"Outbox,omitempty"` // Where the entries in the tables lie.
+
+	// LeastVersion is the range's. Clock and Offset allow for every loss up to that.
+	LeastVersion uint64 `cbor:"LeastVersion,omitempty"`
 }
 
 // MergeCheckpoints combines the checkpoint records that a range inherited.
 func MergeCheckpoints(encoded [][]byte) (merged Checkpoint, manifests [][]byte, err error) {
 	merged.MinVersions = map[string]uint64{}
-	for _, one := range encoded {
+	for i, one := range encoded {
 		var part Checkpoint
 		if err := wire.Unmarshal(one, &part); err != nil || part.Format != CheckpointFormat {
 			return Checkpoint{}, nil, rpc.Errorf(rpc.Corrupt, "a checkpoint has format %d, and this version reads only %d", part.Format, CheckpointFormat)
 		}
 		manifests = append(manifests, part.Manifest)
+		if i == 0 || part.LeastVersion < merged.LeastVersion {
+			merged.LeastVersion = part.LeastVersion
+		}
 		merged.Logged = max(merged.Logged, part.Logged)
 		merged.Outbox = append(merged.Outbox, part.Outbox...)
 		merged.Attempts = merged.Attempts.Join(part.Attempts)
