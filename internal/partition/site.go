@@ -45,7 +45,8 @@ var ErrNotPrimary = &Refusal{Code: "ServerBusy", Detail: "This site is not the a
 
 // ErrDiverged stops a link for good.
 var ErrDiverged = &Refusal{Code: "Diverged", Detail: "Since the link was made, this site has had a rebuild of its coordinators, a forced recovery " +
-	"or a forced seal, so the sites are no longer known to agree. Unlink the account at the primary, and link it again with --discard."}
+	"or a forced seal, so the sites are no longer known to agree. The other site may have the only copy of what this one has lost. " +
+	"If that is the secondary, promote it or copy from it first. Then unlink the account at the primary, and link it again with --discard."}
 
 // Divergences has, for each tenant, the least Tx.LeastVersion at which its secondary reports ErrDiverged.
 var Divergences = NewNumberRegister[uint64]("$diverged/")

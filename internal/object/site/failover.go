@@ -110,7 +110,7 @@ func (p Pair) callOff(ctx context.Context, from replication.Link, cause error) e
 const lossSinceLink = "has had a rebuild of its coordinators, a forced recovery or a forced seal since the link was made"
 
 var (
-	errPrimaryHasLost   = errors.New("the primary " + lossSinceLink + ", so the sites are no longer known to agree; promote the secondary, or unlink the account and link it again with --discard")
+	errPrimaryHasLost   = errors.New("the primary " + lossSinceLink + ", so the secondary may have the only copy of some writes; promote it, or copy those back before you link the account again")
 	errSecondaryHasLost = errors.New("the secondary " + lossSinceLink + ", so it may lack writes; unlink the account at the primary, and link it again with --discard")
 	errMayLackWrites    = errors.New("it " + lossSinceLink + ", and may lack writes of any age")
 )
