@@ -125,7 +125,9 @@ func (p Pair) checkFit(ctx context.Context, from replication.Link) error {
 	case secondary.PredatesLoss(second.LeastVersion()):
 		return p.callOff(ctx, from, errSecondaryHasLost)
 	case primary.PredatesLoss(first.LeastVersion()): // It is left as it is, since the other may be the better one to take writes.
-		return errPrimaryHasLost
+		return errors.Join(errPrimaryHasLost, first.CheckOpen(p.Account))
+	case first.IsClosed(p.Account):
+		return first.CheckOpen(p.Account)
 	}
 	if cause := cmp.Or(checkFormats(first.Format(), second.Format()), checkFormats(second.Format(), first.Format())); cause != nil {
 		return p.callOff(ctx, from, cause)

@@ -73,7 +73,7 @@ func union(a, b []string) []string {
 // checkCanLink also gives the second site the account, if it has none.
 func (p Pair) checkCanLink(ctx context.Context, from, to replication.Link, discard bool) error {
 	first, second, err := p.loadBoth(ctx)
-	if err := cmp.Or(err, checkFormats(first.Format(), second.Format())); err != nil {
+	if err := cmp.Or(err, first.CheckOpen(p.Account), checkFormats(first.Format(), second.Format())); err != nil {
 		return err
 	}
 	if err := account.CheckKeysAgree(ctx, p.From.Frontends, first, p.Account); err != nil {

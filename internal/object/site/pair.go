@@ -112,7 +112,7 @@ func (s Site) enforce(ctx context.Context, name string, link replication.Link) e
 func (p Pair) loadBoth(ctx context.Context) (first, second account.Snapshot, err error) {
 	first, firstErr := account.Load(ctx, p.From.Accounts.Executor, account.Snapshot{})
 	second, secondErr := account.Load(ctx, p.To.Accounts.Executor, account.Snapshot{})
-	return first, second, cmp.Or(firstErr, secondErr, first.CheckOpen(p.Account))
+	return first, second, cmp.Or(firstErr, secondErr)
 }
 
 // checkFormats refuses a secondary that could take nothing from its primary.
