@@ -11,7 +11,6 @@ import (
 	"strake/internal/admin"
 	"strake/internal/disk/disktest"
 	"strake/internal/object/account"
-	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/test/must"
 )
@@ -84,10 +83,15 @@ func (c *Cluster) LoseBlobBytes() {
 			must.Succeed(c.t, files.Close())
 		}
 	})
-	c.Await("the leader to notice", func() error {
-		status, err := stream.Status.Call(c.t.Context(), c.Admin.Leader, rpc.None{})
-		if err == nil && (status.Extents.Lost == 0 || slices.ContainsFunc(status.Nodes, func(n stream.NodeStatus) bool { return !n.Up })) {
-			return fmt.Errorf("the extents are %+v", status.Extents)
+	time.Sleep(5 * time.Second) // A log's seal waits too, until two of its nodes have answered.
+	c.Await("the leader to miss those extents, and no others", func() error {
+		lost, err := stream.ListLost.Call(c.t.Context(), c.Admin.Leader, 0)
+		if err != nil {
+			return err
+		}
+		extents, err := stream.Locate.Call(c.t.Context(), c.Admin.Leader, lost)
+		if err == nil && (len(extents) == 0 || slices.ContainsFunc(extents, func(e stream.Extent) bool { return e.Kind != stream.Blobs })) {
+			return fmt.Errorf("it misses %+v", extents)
 		}
 		return err
 	})
