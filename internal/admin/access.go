@@ -21,6 +21,17 @@ func (c *Client) Decide(ctx context.Context, choice account.Choice) (account.Dec
 	return d, err
 }
 
+// Propose is Decide, unless the choice has been overtaken. Earlier releases cannot tell that.
+func (c *Client) Propose(ctx context.Context, p account.Proposal) (account.Decision, error) {
+	asking, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	d, err := ask(asking, c, account.Propose, p)
+	if isUnknownMethod(err) {
+		return c.Decide(ctx, p.Choice)
+	}
+	return d, err
+}
+
 // LeastVersion is the leader's, and rises with each loss from now on. It may fail with ErrOldLeader.
 func (c *Client) LeastVersion(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)

@@ -85,7 +85,11 @@ func (c *Client) runsOldRelease(ctx context.Context, id, addr string) (bool, err
 var ErrOldLeader = errors.New("the leader runs 0.8.0")
 
 func isOldLeader(c *Client, err error) bool {
-	return !c.Endpoint.Format().AtLeast(format.V9) && rpc.CodeOf(err) == rpc.Unavailable && strings.Contains(err.Error(), "does not serve method")
+	return !c.Endpoint.Format().AtLeast(format.V9) && isUnknownMethod(err)
+}
+
+func isUnknownMethod(err error) bool {
+	return rpc.CodeOf(err) == rpc.Unavailable && strings.Contains(err.Error(), "does not serve method")
 }
 
 // decideForOldLeader returns a decision that only standIn carries out. That leader does not say how far forced seals have raised the least version.

@@ -138,3 +138,22 @@ func TestARefusedRebuildLeavesTheDescriptionItsKeys(t *testing.T) {
 		o.expectKeys(false)
 	})
 }
+
+func TestAPausedCommandsChoiceGivesWayToWhatCameAfterIt(t *testing.T) {
+	for _, isAnotherLoss := range []bool{false, true} {
+		withOperator(t, func(o operator) {
+			must.Succeed(o, o.reopenRange())
+			least, want := must.Get(o.client.LeastVersion(o.Context())), accessRenewed
+			if isAnotherLoss {
+				must.Succeed(o, o.reopenRange())
+				want = accessClosed
+			} else {
+				must.Get(o.client.Decide(o.Context(), account.Renew))
+			}
+			if got, err := afterLoss(o.cmd, o.client, account.Keep, least, nil); err != nil || got.word != want {
+				o.Errorf("access is called %q, and should be %q: %v", got.word, want, err)
+			}
+			o.expectKeys(!isAnotherLoss)
+		})
+	}
+}

@@ -160,7 +160,7 @@ Either way epochs and IDs jump, so that none is used twice.`,
 			return fmt.Errorf("%w; if one comes to lead all the same, run strake account reopen", err)
 		}
 		unfenced := memberIDs(client.Recovery().FenceOldWriters(cmd.Context(), order.Number))
-		outcome, err := afterLoss(cmd, client, choice, nil)
+		outcome, err := afterLoss(cmd, client, choice, order.Number*coordinator.RecoveryStride, nil)
 		if err != nil {
 			return fmt.Errorf("%w. %s", err, describeUnfenced(unfenced))
 		}

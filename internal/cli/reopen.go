@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -105,7 +106,7 @@ func mindingLoss(cmd *cobra.Command, client *admin.Client, choice account.Choice
 	ctx := cmd.Context()
 	before, err := client.LeastVersion(ctx)
 	if err == admin.ErrOldLeader && choice == account.Keep { // It cannot say whether anything goes back.
-		return afterLoss(cmd, client, choice, order())
+		return afterLoss(cmd, client, choice, math.MaxUint64, order())
 	} else if err != nil {
 		return accessOutcome{}, fmt.Errorf("nothing was done: %w", err)
 	}
@@ -119,7 +120,7 @@ func mindingLoss(cmd *cobra.Command, client *admin.Client, choice account.Choice
 	case after != before && err != nil:
 		return accessOutcome{}, errUndecided(failure, err)
 	case after != before && (earlier.LeastVersion != after || earlier.Since > before):
-		return afterLoss(cmd, client, choice, failure)
+		return afterLoss(cmd, client, choice, after, failure)
 	case failure != nil:
 		return accessOutcome{}, failure
 	}
@@ -140,14 +141,15 @@ func errUndecided(failure, cause error) error {
 	return fmt.Errorf("that is done, but %s: %w", remedy, cause)
 }
 
-// afterLoss follows an order that may have closed the accounts, as even one that has failed may. It returns that failure, if any.
-func afterLoss(cmd *cobra.Command, client *admin.Client, choice account.Choice, failure error) (accessOutcome, error) {
+// afterLoss follows an order that may have closed the accounts, by raising the least version so far, as even one that has failed may.
+// It returns that failure, if any.
+func afterLoss(cmd *cobra.Command, client *admin.Client, choice account.Choice, least uint64, failure error) (accessOutcome, error) {
 	forgetKeys(cmd, client, choice)
-	d, err := client.Decide(cmd.Context(), choice)
+	d, err := client.Propose(cmd.Context(), account.Proposal{Choice: choice, LeastVersion: least})
 	switch {
 	case err != nil:
 		return accessOutcome{}, errUndecided(failure, err)
-	case failure != nil && choice == account.Renew:
+	case failure != nil && d.Choice == account.Renew:
 		return accessOutcome{}, fmt.Errorf("%w; access is being renewed all the same, and strake account keys will show the new keys", failure)
 	case failure != nil:
 		return accessOutcome{}, failure
@@ -172,7 +174,7 @@ be treated otherwise. It leaves an open account alone, and can be run again.`,
 		if err != nil {
 			return err
 		}
-		closed, err := closedAmong(ctx, client, &registry, args)
+		closed, least, err := closedAmong(ctx, client, &registry, args)
 		if err != nil {
 			return err
 		} else if len(closed) == 0 {
@@ -185,7 +187,7 @@ be treated otherwise. It leaves an open account alone, and can be run again.`,
 		if slices.Contains(closed, client.Cluster.Account) {
 			forgetKeys(cmd, client, choice)
 		}
-		opened, d, err := reopenAccounts(cmd, client, registry, choice, args)
+		opened, d, err := reopenAccounts(cmd, client, registry, account.Proposal{Choice: choice, LeastVersion: least, Replaces: true}, args)
 		if err != nil {
 			return err
 		}
@@ -194,29 +196,29 @@ be treated otherwise. It leaves an open account alone, and can be run again.`,
 	})
 }
 
-// closedAmong returns the closed ones among the named accounts, or among all. It adds the front-ends' accounts to the registry.
-func closedAmong(ctx context.Context, client *admin.Client, registry *account.Registry, names []string) ([]string, error) {
+// closedAmong returns the closed ones among the named accounts, or among all, and the least version. It adds the front-ends' accounts to the registry.
+func closedAmong(ctx context.Context, client *admin.Client, registry *account.Registry, names []string) ([]string, uint64, error) {
 	registry.Configured = account.Union(account.AskConfigured(ctx, frontendsOf(client)), registry.Configured)
 	s, err := account.Load(ctx, registry.Executor, account.Snapshot{})
 	if err != nil {
-		return nil, fmt.Errorf("the accounts cannot be read; strake status says why: %w", err)
+		return nil, 0, fmt.Errorf("the accounts cannot be read; strake status says why: %w", err)
 	}
 	for _, name := range names {
 		if _, found := s.Find(name, registry.Configured); !found {
-			return nil, fmt.Errorf("there is no account %s", name)
+			return nil, 0, fmt.Errorf("there is no account %s", name)
 		}
 	}
-	return slices.DeleteFunc(s.Closed(registry.Configured), func(name string) bool { return len(names) > 0 && name != names[0] }), nil
+	return slices.DeleteFunc(s.Closed(registry.Configured), func(name string) bool { return len(names) > 0 && name != names[0] }), s.LeastVersion(), nil
 }
 
 // reopenAccounts returns the rows as that has left them, and the decision if the leader has carried one out.
-func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.Registry, choice account.Choice, names []string) (s account.Snapshot, d account.Decision, err error) {
+func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.Registry, p account.Proposal, names []string) (s account.Snapshot, d account.Decision, err error) {
 	ctx := cmd.Context()
 	if len(names) > 0 {
 		if _, err := client.Decide(ctx, account.AsBefore); err != nil { // The next loss must close it again.
 			return s, d, err
 		}
-		if err := registry.Reopen(ctx, names[0], choice); err != nil {
+		if err := account.ReopenAt(ctx, registry, names[0], p.Choice, p.LeastVersion); err != nil {
 			return s, d, err
 		}
 		if s, err = account.Load(ctx, registry.Executor, s); err == nil {
@@ -225,8 +227,10 @@ func reopenAccounts(cmd *cobra.Command, client *admin.Client, registry account.R
 		return s, d, err
 	}
 	const timeout = time.Minute
-	if d, err = client.Decide(ctx, choice); err != nil {
+	if d, err = client.Propose(ctx, p); err != nil {
 		return s, d, err
+	} else if d.Since > p.LeastVersion && d.Choice == account.AsBefore {
+		return s, d, errors.New("the cluster has accepted another loss meanwhile; run this again")
 	}
 	s, open := client.AwaitReopened(ctx, d, timeout)
 	if !open {

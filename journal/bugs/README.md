@@ -447,6 +447,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that was restored in parts brought back a deleted file after a step of the calendar. | fixed |
 | [lost-pages-fail-listing](lost-pages-fail-listing.md) | Get Page Ranges got 500 for a restored blob with lost pages. | fixed |
 | [renewed-key-restored](renewed-key-restored.md) | A restore brought back the keys that a renewal of access had ended. | fixed |
+| [paused-choice-opens-later-loss](paused-choice-opens-later-loss.md) | A paused command's choice about access counted for a later loss. | fixed |
 | [stalled-renewal-drops-policy](stalled-renewal-drops-policy.md) | A paused renewal took away public access that had been set afterwards. | fixed |
 | [renewal-passes-slow-node](renewal-passes-slow-node.md) | A slow node of 0.8.0 was taken for one that was gone. | fixed |
 | [renewal-not-made](renewal-not-made.md) | A command said that access had been renewed, and the old keys worked. | fixed |

@@ -10,6 +10,7 @@ func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
 		"Membership":   Membership{},
 		"Decision":     Decision{},
+		"Proposal":     Proposal{},
 		"Grantor":      Grantor{},
 		"Events":       Events{},
 		"Subscription": Subscription{},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,16 @@ const reopenPause = 200 * time.Millisecond
 
 // Decide records the choice for the latest loss, in place of an earlier one. With AsBefore it records nothing. It can be repeated.
 var Decide = rpc.Procedure[Choice, Decision]{ID: 0x0622, Name: "accounts.decide"}
+
+// Propose is Decide for a command that may have been paused since it learnt of its loss. It answers with what holds for the latest one.
+var Propose = rpc.Procedure[Proposal, Decision]{ID: 0x0624, Name: "accounts.propose"}
+
+// Proposal is a choice for the loss that led to a least version. It does not count for a later one.
+type Proposal struct {
+	Choice       Choice `cbor:"Choice"`
+	LeastVersion uint64 `cbor:"LeastVersion"`
+	Replaces     bool   `cbor:"Replaces"` // It was made after the loss. Otherwise any choice that is on record for that is the later one.
+}
 
 // AskDecision answers with the latest decision, from memory.
 var AskDecision = rpc.Procedure[rpc.None, Decision]{ID: 0x0623, Name: "accounts.decision"}
@@ -137,6 +148,7 @@ type ReopenService struct {
 func NewReopenService(endpoint *rpc.Endpoint) *ReopenService {
 	s := new(ReopenService)
 	coordinator.Serve(endpoint, &s.leaderState, Decide, (*Reopener).decide)
+	coordinator.Serve(endpoint, &s.leaderState, Propose, (*Reopener).propose)
 	coordinator.Serve(endpoint, &s.leaderState, AskDecision, (*Reopener).tell)
 	return s
 }
@@ -165,19 +177,24 @@ func (r *Reopener) tell(context.Context, rpc.None) (Decision, error) {
 }
 
 func (r *Reopener) decide(ctx context.Context, choice Choice) (Decision, error) {
-	if choice > Renew {
-		return Decision{}, rpc.Errorf(rpc.Invalid, "there is no choice %d", choice)
+	return r.propose(ctx, Proposal{Choice: choice, LeastVersion: math.MaxUint64, Replaces: true})
+}
+
+func (r *Reopener) propose(ctx context.Context, p Proposal) (Decision, error) {
+	if p.Choice > Renew {
+		return Decision{}, rpc.Errorf(rpc.Invalid, "there is no choice %d", p.Choice)
 	}
 	least := r.endLoss() // Not under the lock, which KeepOpenAcross takes under the range manager's.
 	r.mu.Lock()
 	if r.decision.Spans(least) {
 		least = r.decision.LeastVersion
 	}
-	d := Decision{least, least, choice}
-	if choice != AsBefore {
-		if r.decision.LeastVersion == least {
-			d.Since = r.decision.Since
-		}
+	d := Decision{least, least, AsBefore}
+	if p.Choice != AsBefore && r.decision.LeastVersion == least {
+		d = r.decision
+	}
+	if p.Choice != AsBefore && d.Since <= p.LeastVersion && (d.Choice == AsBefore || p.Replaces) {
+		d.Choice = p.Choice
 		r.decision = d
 		r.term.Submit(d.Op())
 		r.interrupt()

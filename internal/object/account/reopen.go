@@ -28,13 +28,22 @@ const (
 // Reopen opens an account if it is closed. That is its last step, so it can be repeated after an interruption at any point.
 func (g Registry) Reopen(ctx context.Context, name string, choice Choice) error {
 	s, err := g.load(ctx)
+	if err != nil {
+		return err
+	}
+	return ReopenAt(ctx, g, name, choice, s.LeastVersion())
+}
+
+// ReopenAt is Reopen for a choice that was made at one least version, and so must not count for a later loss.
+func ReopenAt(ctx context.Context, g Registry, name string, choice Choice, least uint64) error {
+	s, err := g.load(ctx)
 	if err == nil {
 		_, err = g.recordOf(s, name)
 	}
 	if err != nil {
 		return err
 	}
-	if err = (opener{g}).reopen(ctx, name, choice, s.LeastVersion()); err == nil && choice == Keep && s.IsClosed(name) {
+	if err = (opener{g}).reopen(ctx, name, choice, least); err == nil && choice == Keep && s.IsClosed(name) {
 		opener{g}.shutOutRenewals(ctx, name)
 	}
 	return err
