@@ -35,11 +35,18 @@ The options were reasoned, and only the chosen one was built.
 | Apply no rule while the account is closed | That passes the script that showed the bug. But a recovery that is not interrupted opens the account within seconds, and the rule then deletes all the same. |
 | Drop the rules with `renew`, as grants are | `keep` would still delete, and its answer is about access. An operator would also have to type every rule again. |
 | Give each rule the least version at which it was set, and obey only those of the present one | It needs no write, and nobody can forget it. But a rebuild that loses nothing raises that version too, a promotion does not, and it means nothing in a backup or at the other site. Every cluster that had ever had a recovery would have stopped its rules at the upgrade. |
-| A mark in each rule, set no later than the write that opens the account | **Chosen.** It travels with the rule to backups and to the other site. `keep` opens all accounts with one write, so those that have rules now get one write each before it. Clients do not wait for those. |
+| A hold in each rule, set no later than the write that opens the account | **Chosen.** It travels with the rule to backups and to the other site. `keep` opens all accounts with one write, so those that have rules now get one write each before it. Clients do not wait for those. |
 
 A promotion and a restore hold the rules too. Both go back in time, and a wrong rule is one of the likelier reasons for a restore.
 
-The mark is stored at any format. A node or a command of 0.9.0 ignores it, and may drop it, and the rule then runs as it would have in that release.
+## How the hold is stored
+
+| Form | Outcome |
+| --- | --- |
+| A new field in the rule | This was built first, on the wrong guess that 0.9.0 might safely drop it. [Any command of that release](bugs/old-release-frees-held-rule.md) that wrote the account's row then freed the rule. |
+| A list of its own, outside the rules | 0.9.0 would drop the whole rule without a word, and data that must expire would stay. |
+| A negative age | 0.9.0 deletes no blob by one, but would delete every row. |
+| The rule's own ages, longer by 200 years | **Chosen.** Every release keeps them, replaces or removes the rule by its usual name, and finds nothing to delete. No field is new. |
 
 Held rules are a notice in the status, and leave the verdict healthy. As a cause they would have kept `strake status --wait` from ever ending a recovery.
 

@@ -260,11 +260,11 @@ func (a accountPlan) planTables() {
 		going[i].Age = 0
 	}
 	for _, r := range append(going, listed...) {
-		var old account.RowRule
+		var old time.Duration
 		if i := slices.IndexFunc(a.old.RowRules, func(other account.RowRule) bool { return sameTable(r, other) }); i >= 0 {
-			old = a.old.RowRules[i]
+			old = a.old.RowRules[i].Age
 		}
-		if r.Age != old.Age || old.Held {
+		if r.Age != old {
 			a.change(a.at, fmt.Sprintf("set rows_after of the table %s to %s", r.Table, period(r.Age)), func(ctx context.Context) (account.Account, error) {
 				return a.SetRowRule(ctx, a.old.Name, r.Table, r.Age)
 			})
@@ -339,7 +339,7 @@ func (a accountPlan) planEvents() {
 	a.at.at("blob_endpoint").check(err)
 	on, keep := given(d.ChangeFeed, old.ChangeFeed), a.at.at("keep_change_feed").period(d.KeepChangeFeed, period(old.KeepFeed))
 	if on != old.ChangeFeed || keep != period(old.KeepFeed) || d.BlobEndpoint != nil && endpoint != old.Endpoint || on && !a.hasContainer(blob.FeedContainer) {
-		a.change(a.at.at("change_feed"), fmt.Sprintf("set change_feed %s, keep_change_feed %s and blob_endpoint %s", onOrOff(on), keep, endpoint),
+		a.change(a.at.at("change_feed"), fmt.Sprintf("set change_feed %s, keep_change_feed %s and blob_endpoint %s", onOrOff(on), describeAge(time.Duration(keep)), endpoint),
 			func(ctx context.Context) (account.Account, error) {
 				return a.SetChangeFeed(ctx, a.old.Name, endpoint, on, time.Duration(keep))
 			})

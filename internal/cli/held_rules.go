@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +22,16 @@ A forced recovery, a promotion or a restore may bring back a rule that had been 
 So the rules for blobs, for tables and for the change feed are then held, and do nothing. Read them
 with strake account protect, and remove any that you do not want. The others start at once.`
 	return cmd
+}
+
+func givenPeriod(stored time.Duration) period { return period(account.GivenAge(stored)) }
+
+func isHeld(stored ...time.Duration) bool {
+	return slices.ContainsFunc(stored, func(age time.Duration) bool { return givenPeriod(age) != period(age) })
+}
+
+func describeAge(stored time.Duration) string {
+	return givenPeriod(stored).String() + heldMark(isHeld(stored))
 }
 
 func heldMark(held bool) string {

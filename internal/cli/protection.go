@@ -162,16 +162,16 @@ func showProtection(cmd *cobra.Command, a account.Account, err error) error {
 	}
 	p, rules := a.Protection, []ruleReport{}
 	for _, r := range a.Rules {
-		rules = append(rules, ruleReport{r.Container + "/" + r.Prefix, period(r.BlobAge), period(r.VersionAge), period(r.CoolAge), r.Held})
+		rules = append(rules, ruleReport{r.Container + "/" + r.Prefix, givenPeriod(r.BlobAge), givenPeriod(r.VersionAge), givenPeriod(r.CoolAge), isHeld(r.BlobAge, r.VersionAge, r.CoolAge)})
 	}
 	rowRules := []rowRuleReport{}
 	for _, r := range a.RowRules {
-		rowRules = append(rowRules, rowRuleReport{r.Table, period(r.Age), r.Held})
+		rowRules = append(rowRules, rowRuleReport{r.Table, givenPeriod(r.Age), isHeld(r.Age)})
 	}
 	return show(cmd, map[string]any{
 		"account": a.Name, "versioning": p.Versioning, "keep_blobs": period(p.KeepBlobs), "keep_containers": period(p.KeepContainers),
 		"permanent_delete": p.PermanentDelete, "rules": rules, "table_rules": rowRules,
-		"keep_change_feed": period(a.Events.KeepFeed), "has_held_rules": a.HasHeldRules(),
+		"keep_change_feed": givenPeriod(a.Events.KeepFeed), "has_held_rules": a.HasHeldRules(),
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "Versioning:\t%t\nKeep deleted blobs:\t%s\nKeep deleted containers:\t%s\nPermanent delete:\t%t\n",
 			p.Versioning, period(p.KeepBlobs), period(p.KeepContainers), p.PermanentDelete)
@@ -188,7 +188,7 @@ func showProtection(cmd *cobra.Command, a account.Account, err error) error {
 			fmt.Fprintf(w, "%s\t%s%s\n", r.Table, r.RowsAfter, heldMark(r.Held))
 		}
 		if a.Events.KeepFeed > 0 {
-			fmt.Fprintf(w, "\nKeep the change feed:\t%s%s\n", period(a.Events.KeepFeed), heldMark(a.Events.KeepFeedHeld))
+			fmt.Fprintf(w, "\nKeep the change feed:\t%s\n", describeAge(a.Events.KeepFeed))
 		}
 		if a.HasHeldRules() {
 			fmt.Fprintf(w, "\nA rule that is held does nothing. Remove those that you do not want, and run strake account resume %s.\n", a.Name)

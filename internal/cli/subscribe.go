@@ -190,11 +190,11 @@ func (a accounts) showEvents(cmd *cobra.Command, of account.Account, err error) 
 	}
 	return show(cmd, map[string]any{
 		"account": of.Name, "blob_endpoint": of.Events.Endpoint, "subscriptions": reports,
-		"change_feed": of.Events.ChangeFeed, "keep_change_feed": period(of.Events.KeepFeed), "change_feed_backlog": feed,
+		"change_feed": of.Events.ChangeFeed, "keep_change_feed": givenPeriod(of.Events.KeepFeed), "change_feed_backlog": feed,
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "Change feed:\t%s\n", onOrOff(of.Events.ChangeFeed))
 		if of.Events.KeepFeed > 0 {
-			fmt.Fprintf(w, "Its files are kept:\t%s%s\n", period(of.Events.KeepFeed), heldMark(of.Events.KeepFeedHeld))
+			fmt.Fprintf(w, "Its files are kept:\t%s\n", describeAge(of.Events.KeepFeed))
 		}
 		if of.Events.ChangeFeed {
 			fmt.Fprintf(w, "Its backlog:\t%s\n", feed)

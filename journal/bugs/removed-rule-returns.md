@@ -20,4 +20,8 @@ Every job asks [one gate](../background-jobs.md). Whatever ends a loss holds the
 
 ## Cost
 
-The operator has one more step after a recovery, a promotion or a restore. The rules have one more field.
+The operator has one more step after a recovery, a promotion or a restore.
+
+## Attempts to break it
+
+**Broke.** An independent test of upgrades found [old-release-frees-held-rule](old-release-frees-held-rule.md).

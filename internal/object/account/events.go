@@ -23,8 +23,7 @@ const DefaultBatch = 100
 type Events struct {
 	Subscriptions []Subscription `cbor:"Subscriptions,omitempty"`
 	ChangeFeed    bool           `cbor:"ChangeFeed,omitempty"`
-	KeepFeed      time.Duration  `cbor:"KeepFeed,omitempty"`     // Zero keeps the feed's files for good.
-	KeepFeedHeld  bool           `cbor:"KeepFeedHeld,omitempty"` // As a rule's Held.
+	KeepFeed      time.Duration  `cbor:"KeepFeed,omitempty"` // Zero keeps the feed's files for good.
 
 	// Endpoint starts the URL of each event's blob. It is not taken from requests, whose senders could then lead consumers anywhere.
 	Endpoint string `cbor:"Endpoint,omitempty"`
@@ -84,10 +83,7 @@ func (e Events) feedRules() []blob.Rule {
 	if e.KeepFeed == 0 {
 		return nil
 	}
-	under := func(prefix string) blob.Rule {
-		return blob.Rule{Container: blob.FeedContainer, Prefix: prefix, BlobAge: e.KeepFeed, Held: e.KeepFeedHeld}
-	}
-	return []blob.Rule{under("log/"), under("idx/")}
+	return []blob.Rule{{Container: blob.FeedContainer, Prefix: "log/", BlobAge: e.KeepFeed}, {Container: blob.FeedContainer, Prefix: "idx/", BlobAge: e.KeepFeed}}
 }
 
 // withoutURLs is for backups. A webhook's URL may hold a secret, and a trial restore must not call the original's webhooks.
@@ -143,7 +139,6 @@ func (g Registry) Unsubscribe(ctx context.Context, name, subscription string) (A
 // SetChangeFeed starts or stops an account's change feed, and says how long its files are kept. Stopping it leaves those that it has.
 func (g Registry) SetChangeFeed(ctx context.Context, name, endpoint string, on bool, keep time.Duration) (Account, error) {
 	changed, err := g.amendInForce(ctx, name, func(r *record, _ time.Time) error {
-		r.Events.KeepFeedHeld = r.Events.KeepFeedHeld && keep == r.Events.KeepFeed // A caller that leaves the period alone passes the stored one.
 		r.Events.ChangeFeed, r.Events.KeepFeed, r.Events.Endpoint = on, keep, endpoint
 		return nil
 	})

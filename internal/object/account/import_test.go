@@ -120,7 +120,7 @@ func TestAnAccountThatIsFoundByItsRowsKeepsItsSettings(t *testing.T) {
 	must.Succeed(t, target.Import(ctx, strays[0], nil, "restore"))
 	target.Configured = []Account{onNodes}
 	got := must.Get(target.List(ctx))[0]
-	want.Rules[0].Held = true
+	want.Rules[0].BlobAge += heldBy
 	if got.Protection != want.Protection || got.Quota != want.Quota || !slices.Equal(got.Rules, want.Rules) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

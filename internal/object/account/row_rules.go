@@ -21,8 +21,6 @@ type RowRule struct {
 	// Offset is how far the calendar was ahead of run time when the rule was set. It is all
 	// that format 7 stores of the cluster's Offsets.
 	Offset time.Duration `cbor:"Offset"`
-
-	Held bool `cbor:"Held,omitempty"` // A loss may have brought it back, so it waits for an operator.
 }
 
 // SetRowRule replaces a table's rule or, for an age of zero, removes it. The old rule deletes nothing after the return.

@@ -30,8 +30,6 @@ type Rule struct {
 
 	// CoolAge is how long after it was last modified a hot block blob is given the tier Cool. It needs format 9.
 	CoolAge time.Duration `cbor:"CoolAge,omitempty"`
-
-	Held bool `cbor:"Held,omitempty"` // A loss may have brought it back, so it waits for an operator.
 }
 
 func (r *Rule) code(c *codec) {

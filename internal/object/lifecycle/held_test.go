@@ -265,3 +265,21 @@ func TestARangeThatKeepsFailingHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+// Such a release knows the fields that the rules had in 0.9.0, and applies whatever it finds.
+func TestAHeldRuleIsSafeWithAReleaseThatKnowsNoHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newRuled(t)
+		must.Succeed(t, w.CarryOut(t.Context(), w.lose(account.Keep)))
+		s := sweeper{executor: w.store, known: must.Get(account.Load(t.Context(), w.store, account.Snapshot{})), account: "acme"}
+		stored, _ := s.known.Find("acme", nil)
+		for _, r := range []rule{
+			blobRule{Container: "scans", BlobAge: stored.Rules[0].BlobAge}, rowRule{Table: "Rows", Age: stored.RowRules[0].Age},
+			blobRule{Container: blob.FeedContainer, BlobAge: stored.Events.KeepFeed},
+		} {
+			if _, deleted, err := r.sweep(t.Context(), s, nil); deleted > 0 || err != nil {
+				t.Errorf("%+v has deleted %d: %v", r, deleted, err)
+			}
+		}
+	})
+}
