@@ -129,6 +129,9 @@ type Tx interface {
 	// must Put a row with the span, or it is garbage. Call it before Lock.
 	WriteBlob(data []byte) (stream.Span, error)
 
+	// WriteBlobs is WriteBlob for each of the payloads, but waits for the disks only once for every MaxBlobBytes.
+	WriteBlobs(payloads [][]byte) ([]stream.Span, error)
+
 	// ReadBlob appends to dst the length bytes at offset in span.
 	ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error)
 

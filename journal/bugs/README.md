@@ -457,6 +457,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [restore-pays-for-each-name](restore-pays-for-each-name.md) | A restore read its backup again, and made a durable write, for each table and container. | fixed |
 | [plain-backups](plain-backups.md) | An encrypted cluster's backups were in the clear by default. | fixed |
 | [restore-across-blob-seal](restore-across-blob-seal.md) | A restore reported success over blobs whose bytes a forced seal had given up. | fixed |
+| [slow-disks-stop-restore](slow-disks-stop-restore.md) | Small blobs could not be restored, or replicated, to slow disks. | fixed |
 
 ## A second site
 

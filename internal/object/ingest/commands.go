@@ -88,14 +88,18 @@ func runWrite(tx partition.Tx, request partition.Request) ([]byte, error) {
 	if err := b.adopt(tx); err != nil {
 		return nil, err
 	}
-	spans, body := map[uint64]stream.Span{}, request.Body
-	var boundaries [][]byte
+	var payloads, boundaries [][]byte
+	body := request.Body
 	for _, c := range b.Chunks {
-		span, err := tx.WriteBlob(body[:c.Bytes])
-		if err != nil {
-			return nil, err
-		}
-		spans[c.Number], body, boundaries = span, body[c.Bytes:], append(boundaries, c.Boundary)
+		payloads, body, boundaries = append(payloads, body[:c.Bytes]), body[c.Bytes:], append(boundaries, c.Boundary)
+	}
+	written, err := tx.WriteBlobs(payloads)
+	if err != nil {
+		return nil, err
+	}
+	spans := map[uint64]stream.Span{}
+	for i, c := range b.Chunks {
+		spans[c.Number] = written[i]
 	}
 	for _, r := range b.Rows {
 		boundaries = append(boundaries, keys.Boundary(r.Key))

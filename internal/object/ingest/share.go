@@ -33,12 +33,16 @@ func runShare(tx partition.Tx, request partition.Request) (_ []byte, err error) 
 	if err := wire.Unmarshal(request.Args, &s); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "a list of spans is malformed")
 	}
-	spans := make([]stream.Span, len(s.Sources))
+	var payloads [][]byte
 	for i, body := 0, request.Body; len(body) > 0; i, body = i+1, body[s.Sources[i].Length:] {
-		if spans[i], err = tx.WriteBlob(body[:s.Sources[i].Length]); err != nil {
-			return nil, err
-		}
+		payloads = append(payloads, body[:s.Sources[i].Length])
 	}
+	written, err := tx.WriteBlobs(payloads)
+	if err != nil {
+		return nil, err
+	}
+	spans := make([]stream.Span, len(s.Sources))
+	copy(spans, written)
 	tx.Lock(request.Key)
 	parking := blob.ParkingOf(tx, request.Key, s.ParkingID)
 	parking.Renew()

@@ -192,6 +192,14 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 	return stream.Span{Extent: stream.ExtentID(len(t.store.blobs)), Length: int64(len(data))}, nil
 }
 
+func (t *tx) WriteBlobs(payloads [][]byte) ([]stream.Span, error) {
+	spans := make([]stream.Span, len(payloads))
+	for i, payload := range payloads {
+		spans[i], _ = t.WriteBlob(payload) // It never fails.
+	}
+	return spans, nil
+}
+
 func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 	offset += span.Offset / stream.BlockBytes * stream.BlockPayloadBytes
 	return append(dst, t.store.blobs[span.Extent-1][offset:offset+length]...), nil

@@ -53,17 +53,20 @@ func runApply(tx partition.Tx, request partition.Request) ([]byte, error) {
 		return nil, errOtherTerm
 	}
 	items = slices.DeleteFunc(items, func(i item) bool { return !tx.Bounds().Contains(i.Key) })
-	var boundaries [][]byte
-	for n := range items {
-		i := &items[n]
+	var payloads, boundaries [][]byte
+	for _, i := range items {
 		for _, c := range i.chunks {
-			span, err := tx.WriteBlob(c.data)
-			if err != nil {
-				return nil, err
-			}
-			i.Spans = append(i.Spans, span)
+			payloads = append(payloads, c.data)
 		}
 		boundaries = append(boundaries, i.boundary())
+	}
+	spans, err := tx.WriteBlobs(payloads)
+	if err != nil {
+		return nil, err
+	}
+	for n := range items {
+		i := &items[n]
+		i.Spans, spans = append(i.Spans, spans[:len(i.chunks)]...), spans[len(i.chunks):]
 	}
 	tx.Lock(boundaries...)
 	if tx.LeastVersion() > args.Uint() {

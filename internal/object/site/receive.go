@@ -167,7 +167,7 @@ func (v Receiver) apply(ctx context.Context, name string, term uint32, args []by
 }
 
 // firstShare returns the items for one command: whole partition keys, of one range if the starts are right. A command
-// stores its chunks one after another, so it gets few.
+// gets few chunks, so that several can work side by side.
 func firstShare(items []item, starts [][]byte) []item {
 	const maxChunks = 4
 	var within keys.Interval

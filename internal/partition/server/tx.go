@@ -213,10 +213,10 @@ func (t *tx) DependOn(end time.Time) {
 }
 
 // isOwnKey reports whether a key has the partition key of the request.
-func (t *tx) isOwnKey(key []byte) bool { return keys.SamePartition(key, t.job.request.Key) }
+func (j *job) isOwnKey(key []byte) bool { return keys.SamePartition(key, j.request.Key) }
 
 func (t *tx) isWithinOwnKey(within keys.Interval) bool {
-	return t.isOwnKey(within.Start) && !within.EndsAfter(keys.AfterPartition(within.Start))
+	return t.job.isOwnKey(within.Start) && !within.EndsAfter(keys.AfterPartition(within.Start))
 }
 
 func (t *tx) noteRead(beyondOwnKey bool) {
@@ -233,7 +233,7 @@ func (t *tx) Get(key []byte) (partition.Row, bool, error) {
 		return partition.Row{}, false, t.failure
 	}
 	t.usage.RowsRead++
-	t.noteRead(!t.isOwnKey(key))
+	t.noteRead(!t.job.isOwnKey(key))
 	if t.r.life.unconfirmed.Load().has(key) {
 		return partition.Row{}, false, t.note(errUnconfirmed)
 	}
@@ -310,7 +310,7 @@ func (t *tx) HasEntries(within keys.Interval) bool { return t.r.outbox.Overlaps(
 func (t *tx) mayWrite(key []byte) bool {
 	t.usage.RowsWritten++
 	t.record.TouchesOutbox = t.record.TouchesOutbox || partition.IsEntryKey(key)
-	t.spansKeys = t.spansKeys || !t.isOwnKey(key)
+	t.spansKeys = t.spansKeys || !t.job.isOwnKey(key)
 	if t.job.command.Effect == partition.Reads || !t.r.bounds.Contains(key) {
 		t.breach("it may not write that key")
 	}
@@ -357,6 +357,27 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 	t.r.server.counters.blobBytes.Add(span.Length)
 	t.r.Collector.Touch() // Whatever becomes of the command, these bytes may be garbage.
 	return span, err
+}
+
+func (t *tx) WriteBlobs(payloads [][]byte) (spans []stream.Span, err error) {
+	for len(payloads) > 0 && err == nil {
+		count, size := 1, len(payloads[0])
+		for ; count < len(payloads) && size+len(payloads[count]) <= partition.MaxBlobBytes; count++ {
+			size += len(payloads[count])
+		}
+		written := make([]stream.Span, 1)
+		if count == 1 { // It may share an append with those of other commands.
+			written[0], err = t.WriteBlob(payloads[0])
+		} else if err = t.detachForDisk(); err == nil {
+			written, err = t.r.Blobs.WriteAllForRequest(t.r.life.ctx, payloads[:count])
+			t.r.Collector.Touch()
+			if err == nil {
+				t.r.server.counters.blobBytes.Add(int64(size))
+			}
+		}
+		spans, payloads = append(spans, written...), payloads[count:]
+	}
+	return spans, err
 }
 
 func (t *tx) Format() *format.Gate { return t.r.server.config.Format }

@@ -43,19 +43,29 @@ func (w *BlobWriter) WriteForRequest(ctx context.Context, payload []byte) (strea
 	return w.wrote(start, payload), nil
 }
 
+// WriteAllForRequest is WriteForRequest for several payloads, which go as one append.
+func (w *BlobWriter) WriteAllForRequest(ctx context.Context, payloads [][]byte) ([]stream.Span, error) {
+	write := blobWrite{writer: w, payloads: payloads, class: admission.Command, restock: w.awaitExtent, ended: wait.NewSignal()}
+	return write.runForSpans(ctx)
+}
+
 // Rewrite durably appends payloads as one, and waits for an extent if it must. It may use the disks' reserves within Set.UseReserve.
 func (w *BlobWriter) Rewrite(ctx context.Context, payloads [][]byte, toReserve bool) ([]stream.Span, error) {
 	write := blobWrite{writer: w, payloads: payloads, class: admission.Command, restock: w.stockOne, ended: wait.NewSignal()}
 	if toReserve {
 		write.class = stream.ReserveClass
 	}
-	at, err := write.run(ctx)
+	return write.runForSpans(ctx)
+}
+
+func (b *blobWrite) runForSpans(ctx context.Context) ([]stream.Span, error) {
+	at, err := b.run(ctx)
 	if err != nil {
 		return nil, err
 	}
-	spans := make([]stream.Span, len(payloads))
-	for i, payload := range payloads {
-		spans[i] = w.wrote(at, payload)
+	spans := make([]stream.Span, len(b.payloads))
+	for i, payload := range b.payloads {
+		spans[i] = b.writer.wrote(at, payload)
 		at.Offset = spans[i].End()
 	}
 	return spans, nil
