@@ -47,7 +47,11 @@ strake coordinator found --dir DIR. They serve nothing until then.`,
 					tellToKeepMasterKey(w, options.Dir)
 					fmt.Fprintln(w, "Each coordinator's folder has only a share of it, and it takes a majority of those to make the key.")
 				}
-				printClientSetUp(w, cluster, "the front-ends or their load balancer")
+				authority := cluster.CAFile
+				if options.HTTPSCertFile != "" {
+					authority = ""
+				}
+				printClientSetUp(w, cluster, "the front-ends or their load balancer", authority)
 			})
 		},
 	}

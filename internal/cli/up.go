@@ -89,22 +89,22 @@ func printServing(w io.Writer, cluster *admin.Cluster, dir string) {
 	if cluster.Domain != "" {
 		fmt.Fprintf(w, "\nUnder Azure's host names, with every service on one port:\n%s\n", cluster.DomainConnectionString)
 	}
-	printClientSetUp(w, cluster, "this machine")
+	printClientSetUp(w, cluster, "this machine", cluster.CAFile)
 }
 
-// printClientSetUp says what clients need besides a connection string.
-func printClientSetUp(w io.Writer, cluster *admin.Cluster, frontends string) {
+// printClientSetUp says what clients need besides a connection string. The authority is empty unless they must trust the cluster's.
+func printClientSetUp(w io.Writer, cluster *admin.Cluster, frontends, authority string) {
 	if cluster.Domain != "" {
 		fmt.Fprintf(w, "\nThese names must lead to %s, by DNS or in /etc/hosts:\n", frontends)
 		for _, label := range rest.HostLabels {
 			fmt.Fprintf(w, "  %s.%s.%s\n", cluster.Account, label, cluster.Domain)
 		}
 	}
-	if cluster.CAFile != "" {
+	if authority != "" {
 		fmt.Fprintf(w, `
 Clients must trust the cluster's authority:
   Go, Python, curl, Node:	export SSL_CERT_FILE=%[1]s; export REQUESTS_CA_BUNDLE=$SSL_CERT_FILE NODE_EXTRA_CA_CERTS=$SSL_CERT_FILE
   Java:	keytool -importcert -keystore strake.jks -alias strake -file %[1]s, and run with -Djavax.net.ssl.trustStore=strake.jks
-`, cluster.CAFile)
+`, authority)
 	}
 }

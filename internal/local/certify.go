@@ -107,7 +107,7 @@ func (p *plan) certify(authority authorities, options InitOptions) error {
 			err = certifyNode(p.dir, authority, config, p.domain, certs.Succession{})
 		}
 		if err == nil && options.HTTPSCertFile != "" && config.Has(admin.Frontend) {
-			err = useOwnCertificate(p.dir, config, options)
+			err = useOwnCertificate(p.dir, config, options, true)
 		}
 	}
 	return err
@@ -169,13 +169,13 @@ func (a authorities) filesFor(isCoordinator bool, cert []byte) (files map[string
 	return files, err
 }
 
-func useOwnCertificate(dir string, config *node.Config, options InitOptions) error {
+func useOwnCertificate(dir string, config *node.Config, options InitOptions, notOnAdminPort bool) error {
 	cert, certErr := disk.ReadText(options.HTTPSCertFile)
 	key, keyErr := disk.ReadText(options.HTTPSKeyFile)
 	if err := cmp.Or(certErr, keyErr); err != nil {
 		return err
 	}
-	config.TLS.HTTPSCertFile, config.TLS.HTTPSKeyFile = httpsCertFile, httpsKeyFile
+	config.TLS.HTTPSCertFile, config.TLS.HTTPSKeyFile, config.TLS.HTTPSCertNotOnAdminPort = httpsCertFile, httpsKeyFile, notOnAdminPort
 	return writeFiles(filepath.Join(dir, config.ID), map[string][]byte{httpsCertFile: cert, httpsKeyFile: key})
 }
 

@@ -57,7 +57,7 @@ func addNode(cluster *admin.Cluster, joined []string, site Site, roles []admin.R
 	if err := cmp.Or(err, node.CheckRoles(roles)); err != nil {
 		return admin.Node{}, err
 	}
-	hasOwnCertificate := config.TLS != nil && config.TLS.HTTPSCertFile != ""
+	templates := *cmp.Or(config.TLS, new(node.TLS))
 	config.ID, config.Roles, config.MasterKey = unusedID(cluster, joined, site.Rack), roles, ""
 	if !config.Has(admin.Frontend) {
 		config.Accounts = nil
@@ -65,9 +65,9 @@ func addNode(cluster *admin.Cluster, joined []string, site Site, roles []admin.R
 	if err := settle(cluster, config, site, certs.Succession{}); err != nil {
 		return admin.Node{}, err
 	}
-	if hasOwnCertificate && config.Has(admin.Frontend) {
+	if templates.HTTPSCertFile != "" && config.Has(admin.Frontend) {
 		own := InitOptions{HTTPSCertFile: filepath.Join(template, httpsCertFile), HTTPSKeyFile: filepath.Join(template, httpsKeyFile)}
-		if err := useOwnCertificate(cluster.Dir, config, own); err != nil {
+		if err := useOwnCertificate(cluster.Dir, config, own, templates.HTTPSCertNotOnAdminPort); err != nil {
 			return admin.Node{}, err
 		}
 	}

@@ -173,7 +173,7 @@ func (p *plan) writeTemplate(cluster *admin.Cluster, options InitOptions) error 
 	template := *p.nodes[slices.IndexFunc(p.nodes, func(c *node.Config) bool { return c.Has(admin.Frontend) })]
 	template.ID, template.Memory, template.MasterKey = templateFolder, options.Memory, options.MasterKey
 	if options.HTTPSCertFile != "" {
-		if err := useOwnCertificate(p.dir, &template, options); err != nil {
+		if err := useOwnCertificate(p.dir, &template, options, true); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"time"
 
@@ -50,8 +51,10 @@ func (p *process) addAdmin() error {
 		admin.ServeSwitches(p.endpoint, &experiment.Process)
 	}
 	p.sources.Health = p.health
+	var secured *tls.Config
 	if p.credentials != nil {
 		p.credentials.serve(p.endpoint)
+		secured = p.credentials.forAdminPort()
 	}
 	admin.AskHealth.Serve(p.endpoint, func(context.Context, rpc.None) (admin.Health, error) {
 		health := p.health()
@@ -62,7 +65,7 @@ func (p *process) addAdmin() error {
 	})
 	p.parts = append(p.parts, part{name: "admin port", run: func(ctx context.Context) error {
 		return admin.Serve(ctx, listener, admin.ServerConfig{
-			Token: p.config.AdminToken, TLS: p.publicTLS, Health: p.health, Log: p.log,
+			Token: p.config.AdminToken, TLS: secured, Health: p.health, Log: p.log,
 			Dashboard: dashboard.Handler(dashboard.FromLeader{Client: p.adminClient()}), Metrics: metrics.Handler(p.sources),
 		})
 	}})

@@ -16,8 +16,8 @@ const (
 	// A node renews this often whatever its clock says, so a wrong clock has no lasting effect.
 	renewalInterval = time.Hour
 
-	// A suspension ages a certificate, and does not count towards renewalInterval.
-	overdueCheckInterval = time.Minute
+	// A suspension ages a certificate, and does not count towards renewalInterval. The node's own may also have got other names or another key.
+	overdueCheckInterval = 5 * time.Second
 
 	renewalRetryPause = 2 * time.Second
 	renewalTimeout    = 2 * time.Second
@@ -62,10 +62,11 @@ func (c *credentials) issueForClients(encoded []byte, revoked func(certs.Holder)
 
 func (p *process) renewClientCertificate(ctx context.Context) {
 	for reported := false; ctx.Err() == nil; {
+		own := p.credentials.own.Certificate()
 		err := p.fetchClientCertificate(ctx)
 		if err == nil {
 			reported = false
-			awaitRenewal(ctx, p.credentials.isRenewalOverdue)
+			awaitRenewal(ctx, func() bool { return p.credentials.isRenewalOverdue() || !p.credentials.own.Certificate().Equal(own) })
 			continue
 		}
 		if !reported && p.credentials.isRenewalOverdue() {

@@ -155,6 +155,9 @@ type TLS struct {
 	HTTPSCertFile string `toml:"https_cert_file,omitempty" comment:"Shown to clients in place of cert_file."`
 	// Its key. The two go together. The default is `tls.key_file`.
 	HTTPSKeyFile string `toml:"https_key_file,omitempty"`
+	// Show only the cluster's certificate on the admin port, as coordinators do. `strake init` sets it. Without it, only a caller that
+	// names a host which your own certificate lacks is shown the cluster's.
+	HTTPSCertNotOnAdminPort bool `toml:"https_cert_not_on_admin_port,omitempty"`
 
 	// The certificate that clients are shown. It is for the same key, and the node has a coordinator renew it every hour. The default is
 	// `tls.cert_file`.

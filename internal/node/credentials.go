@@ -20,12 +20,14 @@ import (
 
 // credentials are the certificates of a node that uses TLS.
 type credentials struct {
-	files       *TLS
-	renewedIn   string            // Where renewed certificates go. If it is empty, they replace those that the configuration names.
-	authority   *x509.Certificate // It is read only at the start.
-	own, public *certs.Keeper
-	issuer      *certs.Keeper // Nil unless the node issues certificates for clients.
-	installing  sync.Mutex
+	files      *TLS
+	renewedIn  string            // Where renewed certificates go. If it is empty, they replace those that the configuration names.
+	authority  *x509.Certificate // It is read only at the start.
+	own        *certs.Keeper     // For other nodes.
+	public     *certs.Keeper     // The cluster's certificate for clients.
+	operators  *certs.Keeper     // Nil unless the operator has given one to show to clients in its place.
+	issuer     *certs.Keeper     // Nil unless the node issues certificates for clients.
+	installing sync.Mutex
 }
 
 func openCredentials(config *Config) (*credentials, error) {
@@ -37,17 +39,39 @@ func openCredentials(config *Config) (*credentials, error) {
 	open := func(certFile, keyFile string) (*certs.Keeper, error) {
 		return certs.OpenIn(config.folder(), func() string { return c.latest(certFile) }, keyFile)
 	}
-	var authorityErr, ownErr, publicErr, issuerErr error
+	var authorityErr, ownErr, publicErr, operatorsErr, issuerErr error
 	c.authority, authorityErr = certs.Read(c.latest(files.CAFile))
 	c.own, ownErr = open(files.CertFile, files.KeyFile)
-	c.public, publicErr = open(cmp.Or(files.HTTPSCertFile, files.ShortLivedCertFile, files.CertFile), cmp.Or(files.HTTPSKeyFile, files.KeyFile))
+	c.public, publicErr = open(cmp.Or(files.ShortLivedCertFile, files.CertFile), files.KeyFile)
 	if publicErr != nil && c.isShortLived() { // It can be had again. Clients refuse the node's own until then.
 		c.public, publicErr = open(files.CertFile, files.KeyFile)
+	}
+	if files.HTTPSCertFile != "" {
+		c.operators, operatorsErr = open(files.HTTPSCertFile, files.HTTPSKeyFile)
 	}
 	if files.IssuerFile != "" {
 		c.issuer, issuerErr = open(files.IssuerFile, files.IssuerFile)
 	}
-	return c, cmp.Or(authorityErr, ownErr, publicErr, issuerErr)
+	return c, cmp.Or(authorityErr, ownErr, publicErr, operatorsErr, issuerErr)
+}
+
+func (c *credentials) forClients() *tls.Config { return cmp.Or(c.operators, c.public).Server() }
+
+// forAdminPort lets one authority serve for all nodes, though only front-ends have the operator's certificate.
+// Without the setting it leaves that in place for every caller that could accept it, such as a proxy that names no host.
+func (c *credentials) forAdminPort() *tls.Config {
+	config := c.public.Server()
+	if c.operators == nil || c.files.HTTPSCertNotOnAdminPort {
+		return config
+	}
+	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		isNamed := func(k *certs.Keeper) bool { return k.Certificate().VerifyHostname(hello.ServerName) == nil }
+		if hello.ServerName != "" && !isNamed(c.operators) && isNamed(c.public) {
+			return c.public.Pair(), nil
+		}
+		return c.operators.Pair(), nil
+	}
+	return config
 }
 
 // renewed is where the renewal of a configured certificate is stored.
@@ -70,10 +94,8 @@ func (c *credentials) latest(configured string) string {
 	return c.renewed(configured)
 }
 
-// isShortLived reports whether the node itself renews the certificate that it shows to clients.
-func (c *credentials) isShortLived() bool {
-	return c.files.ShortLivedCertFile != "" && c.files.HTTPSCertFile == ""
-}
+// isShortLived reports whether the node itself renews the cluster's certificate for clients.
+func (c *credentials) isShortLived() bool { return c.files.ShortLivedCertFile != "" }
 
 func (c *credentials) isRenewalOverdue() bool {
 	return time.Until(c.public.Certificate().NotAfter) < certs.ShortLifetime-24*time.Hour
@@ -85,10 +107,7 @@ func (c *credentials) fromFiles() []*certs.Keeper {
 	if !c.isShortLived() {
 		keepers = append(keepers, c.public)
 	}
-	if c.issuer != nil {
-		keepers = append(keepers, c.issuer)
-	}
-	return keepers
+	return slices.DeleteFunc(append(keepers, c.operators, c.issuer), func(k *certs.Keeper) bool { return k == nil })
 }
 
 func (c *credentials) reload() (err error) {

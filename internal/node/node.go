@@ -117,7 +117,7 @@ func newProcess(ctx context.Context, platform Platform, config *Config, log *slo
 		if p.credentials, err = openCredentials(config); err != nil {
 			return nil, err
 		}
-		p.internalTLS, p.publicTLS = p.credentials.own.Mutual(p.credentials.authority, p.revoked), p.credentials.public.Server()
+		p.internalTLS, p.publicTLS = p.credentials.own.Mutual(p.credentials.authority, p.revoked), p.credentials.forClients()
 	}
 	if err := p.openDataDir(ctx); err != nil {
 		return nil, err

@@ -587,6 +587,9 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [up-after-kill](up-after-kill.md) | `strake up` could refuse to start just after its nodes were killed. | fixed |
 | [usage-invents-names](usage-invents-names.md) | `strake usage` listed containers that never existed. | fixed |
 | [nginx-weakens-etag](nginx-weakens-etag.md) | The supplied configuration changed ETags under a stock nginx. | fixed |
+| [own-certificate-not-scraped](own-certificate-not-scraped.md) | With an operator's certificate for clients, no front-end could be scraped. | fixed |
+| [chart-serves-old-certificate](chart-serves-old-certificate.md) | A node's new names reached its clients only after an hour. | fixed |
+| [nginx-refuses-firms-authority](nginx-refuses-firms-authority.md) | The file for nginx did not say what a firm's authority needs. | mended in the files and the manual |
 
 ## Upgrades
 

@@ -189,3 +189,22 @@ func TestRemovingANodeReplacesKeysOnlyWhenAsked(t *testing.T) {
 	c.Reload()
 	must.Get(c.Clients().Blobs.CreateContainer(t.Context(), "with-the-new-key", nil))
 }
+
+func TestClientsAreShownANodesNewNamesWithoutARestart(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	frontend, trust := c.With(admin.Frontend)[0], must.Get(c.ClientTLS())
+	read := func(name string) []byte { return must.Get(os.ReadFile(filepath.Join(c.Dir, name))) }
+	trust.ServerName = "blobs.example.com"
+	pair := must.Get(certs.Issue(certs.Pair{Cert: read("node-ca.pem"), Key: read("node-ca.key")}, frontend.ID, "127.0.0.1", trust.ServerName))
+	for name, content := range map[string][]byte{"node.key": pair.Key, "node.pem": pair.Cert} {
+		must.Succeed(t, os.WriteFile(filepath.Join(c.Dir, frontend.ID, name), content, 0o600))
+	}
+	c.Await("clients to be shown the name", func() error {
+		conn, err := tls.Dial("tcp", must.Get(url.Parse(frontend.Blob)).Host, trust)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+}

@@ -38,12 +38,14 @@ func TestTheOperatorsOwnCertificate(t *testing.T) {
 
 	trust := &tls.Config{RootCAs: must.Get(certs.Pool(write(authority.Cert)))}
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
+	scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: must.Get(c.ClientTLS()), DisableKeepAlives: true}}
 	for _, n := range c.With(admin.Frontend) {
 		options := &azblob.ClientOptions{ClientOptions: azcore.ClientOptions{Transport: web, Retry: cluster.QuickRetries}}
 		must.Get(must.Get(azblob.NewClientFromConnectionString(c.ConnectionStringVia(n), options)).CreateContainer(t.Context(), "via"+n.ID, nil))
-		for _, url := range []string{n.Queue, n.Table, n.Admin + "healthz"} {
+		for _, url := range []string{n.Queue, n.Table} {
 			must.Get(web.Get(url)).Body.Close()
 		}
+		must.Get(scraper.Get(n.Admin + "healthz")).Body.Close()
 		if conn, err := tls.Dial("tcp", n.Addr, trust); err == nil {
 			conn.Close()
 			t.Errorf("%s shows that certificate to other nodes", n.ID)

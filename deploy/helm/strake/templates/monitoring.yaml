@@ -14,7 +14,9 @@ spec:
       interval: 15s
       relabelings: [{targetLabel: job, replacement: strake}]
       authorization: {credentials: {name: {{ $secret }}, key: admin-token}}
-      {{- $trust := dict "serverName" (include "strake.service" .) "ca" (dict "secret" (dict "name" $secret "key" "ca.pem")) }}
+      {{- /* A pod shows the cluster's certificate to a caller that names a host which tls.httpsSecret lacks. */}}
+      {{- $name := ternary "localhost" (include "strake.service" .) (and (not (empty .Values.tls.httpsSecret)) (not .Values.tls.ownAuthority)) }}
+      {{- $trust := dict "serverName" $name "ca" (dict "secret" (dict "name" $secret "key" "ca.pem")) }}
       tlsConfig: {{ .Values.monitoring.tlsConfig | default $trust | toJson }}
 {{- end }}
 {{- with .Values.monitoring.alerts }}
