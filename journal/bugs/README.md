@@ -277,6 +277,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` could take a plain blob `a` from before format 8. | fixed |
 | [exclusive-retry-refused](exclusive-retry-refused.md) | The retry of an interrupted rename with `If-None-Match: *` got 409, and the rename was then finished. | fixed |
 | [create-only-retry-refused](create-only-retry-refused.md) | The retry of a file's rename got 403 if its signature could not replace files, though the rename had begun. | fixed |
+| [expiry-strands-rename](expiry-strands-rename.md) | A rule's deletes stopped a rename for good. | fixed |
 | [cooling-strands-rename](cooling-strands-rename.md) | A rule's change of tier stopped a rename for good. | fixed |
 
 ## Events and the change feed

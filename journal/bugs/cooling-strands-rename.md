@@ -25,3 +25,7 @@ Having rules pass over whatever lies beneath a claim was rejected. The claim is 
 ## Cost
 
 The new digest and fingerprint are stored from format 10. For a file that no client has given a tier or later tags, they are the same as the old ones, so that case is mended at once. Until `strake upgrade finalize`, any other file that is cooled after it was copied, or before it was replaced, stays at the source.
+
+## Attempts to break it
+
+**Broke.** An independent test found [expiry-strands-rename](expiry-strands-rename.md).

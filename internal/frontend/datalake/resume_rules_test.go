@@ -67,6 +67,29 @@ func TestARuleLeavesTheDirectoryThatARenameMergesInto(t *testing.T) {
 	})
 }
 
+func TestARenameIsFinishedThoughARuleHasDeletedWhatItWasToReplace(t *testing.T) {
+	for step, reached := int64(1), true; reached; step++ {
+		inWorld(t, func(w *world) {
+			w.fill("earlier/a", "earlier/b")
+			w.expect(http.StatusCreated, "PUT new", "", from("earlier")...)
+			time.Sleep(2 * time.Minute)
+			w.fill("old/a", "old/b")
+			died := w.dieAfter(nth(step, ""))
+			w.send("PUT new", "", from("old")...)
+			w.revive()
+			hasBegun := w.store.Count("$renames/") > 0
+			time.Sleep(blob.RenameGrace)
+			w.apply(blob.Rule{Prefix: "new/", BlobAge: 2 * time.Minute})
+			w.otherFrontend(nil)
+			w.settle()
+			if after := w.state(); hasBegun && after != "new/ new/a=old/a new/b=old/b" {
+				w.Fatalf("after step %d the paths are %s", step, after)
+			}
+			reached = died.Load()
+		})
+	}
+}
+
 func TestNoRenameIsFinishedInAClosedAccount(t *testing.T) {
 	inWorld(t, func(w *world) {
 		must.Succeed(t, account.PresumeConfirmed(t.Context(), w.store))

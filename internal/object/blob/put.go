@@ -79,7 +79,7 @@ type Deletion struct {
 	Moved bool // The blob has been copied to another name. A backup must not miss both.
 
 	// The command says this, and not its arguments.
-	ifIdle bool // The blob must have no uncommitted blocks, and be no directory that a rename has claimed.
+	ifIdle bool // It is a rule's. The blob must have no uncommitted blocks, and be no directory that a rename has claimed.
 }
 
 func (a *Deletion) code(c *codec) {
@@ -172,7 +172,9 @@ func (b *rows) deleteBlob(a *Deletion, reply *deleted) error {
 	if _, err := b.stages.dropStage(); err != nil {
 		return err
 	}
-	b.noteDeparture(h)
+	if !a.ifIdle { // A rule's delete is no client's wish that a rename leave the name empty.
+		b.noteDeparture(h)
+	}
 	if !b.history().keepsVersionOf(h) {
 		return b.history().remove(h)
 	}
