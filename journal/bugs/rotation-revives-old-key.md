@@ -15,7 +15,7 @@ Release 0.9.0 ignores the end of that record, so it is written at any format. Ea
 
 ## Tests
 
-`TestAFormerMasterKeyNeverReturns` in `internal/stream/manager`, `TestARingKnowsWhetherItRemembersEveryMasterKey` in `internal/stream/keyring`, and the end of `TestTheMasterKeyIsReplacedUnderLoad` in `test/operations`.
+`TestAFormerMasterKeyNeverReturns` in `internal/stream/manager`, `TestARingKnowsWhetherItRemembersEveryMasterKey` in `internal/stream/keyring`, and the end of `TestTheMasterKeyIsReplacedUnderLoad` in `test/operations`. `TestAMasterKeyOfTheLastReleaseStaysReplacedAndTheNextIsSplit`, in `test/upgrade`, begins with a rotation by 0.9.0, and goes back to it.
 
 ## What it cost
 
