@@ -61,7 +61,8 @@ func TestTheMetricsSayWhoHoldsTheSpaceAndWhoIsDenied(t *testing.T) {
 		awaitMetric(c, "n1", `account_requests_total{account="harness",outcome="denied"}`, 5, 5)
 		awaitMetric(c, "n1", `operation_duration_seconds_count{operation="PutBlob",service="blob"}`, 13, 13)
 		awaitMetric(c, leader, `cluster_resource_requests_per_second{account="harness",name="papers",outcome="denied",service="blob"}`, 5.0/65, 1)
-		if notices := must.Get(c.Admin.Status(ctx)).Verdict.Notices; len(notices) != 1 || !strings.Contains(notices[0].Next, "strake account quota harness") {
+		notices := must.Get(c.Admin.Status(ctx)).Verdict.Notices // The harness keeps whole master keys beside the data.
+		if len(notices) != 2 || !strings.Contains(notices[0].Next, "strake account quota harness") || notices[1].Code != "master-key-exposed" {
 			t.Errorf("the notices are %+v", notices)
 		}
 	})
