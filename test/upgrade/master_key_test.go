@@ -24,7 +24,9 @@ func TestAMasterKeyOfTheLastReleaseStaysReplacedAndTheNextIsSplit(t *testing.T) 
 			must.Succeed(t, os.WriteFile(filepath.Join(c.Dir, id, node.MasterKeyFile), text, 0o600))
 		}
 	}
-	isExposed := func(s *admin.Status) bool { return strings.Contains(fmt.Sprint(s.Verdict.Notices), "master-key-exposed") }
+	isExposed := func(s *admin.Status) bool {
+		return strings.Contains(fmt.Sprint(s.Verdict.Notices), "master-key-exposed")
+	}
 	replaced := must.Get(os.ReadFile(own))
 	runRelease(t, old, c, "encryption", "rotate")
 
