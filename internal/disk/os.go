@@ -50,15 +50,20 @@ func lock(dir *os.File) error {
 }
 
 // MakeDirs durably makes a directory and its parents.
-func MakeDirs(dir string) error {
+func MakeDirs(dir string) error { return Owner{}.MakeDirs(dir) }
+
+// MakeDirs is the package's, for directories that are to be the owner's.
+func (o Owner) MakeDirs(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	if err := MakeDirs(parent); err != nil {
+	if err := o.MakeDirs(parent); err != nil {
 		return err
 	}
-	if err := os.Mkdir(dir, dirMode); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.Mkdir(dir, dirMode); err == nil {
+		o.takeDir(dir)
+	} else if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return SyncDir(parent)

@@ -61,7 +61,7 @@ var suites = []suite{
 
 	// Recent kernels let only root put a filter on a TCP socket.
 	{name: "root", optional: true, build: build{race: true, tags: "root"}, flags: []string{hour, oneThread}, has: only("internal/frontend/httpd")},
-	{name: "root", optional: true, build: build{race: true, tags: "root"}, flags: []string{hour}, has: only("test/lab")},
+	{name: "root", optional: true, build: build{race: true, tags: "root"}, flags: []string{hour}, has: only("test/lab", "internal/backup/place")},
 	{name: "slow", optional: true, build: build{tags: "slow"}, flags: []string{hour, parallel}, has: only("test/slow")},
 	{name: "open-bugs", optional: true, build: build{tags: "scripts"}, flags: []string{parallel}, has: only("test/known")},
 	{name: "quick", optional: true, flags: []string{tenMinutes, parallel}, has: func(goPackage) bool { return true }},

@@ -36,11 +36,13 @@ func (d directory) path(name string) string {
 	return filepath.Join(string(d), filepath.FromSlash(name))
 }
 
+// Put gives what root makes to the owner of the place. That is the nodes' user, who could otherwise no longer read it.
 func (d directory) Put(_ context.Context, name string, content io.Reader) error {
-	if err := disk.MakeDirs(filepath.Dir(d.path(name))); err != nil {
+	owner := disk.OwnerOf(string(d))
+	if err := owner.MakeDirs(filepath.Dir(d.path(name))); err != nil {
 		return err
 	}
-	return disk.WriteFile(d.path(name), content)
+	return owner.WriteFile(d.path(name), content)
 }
 
 func (d directory) Open(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
