@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/object/account"
+	"strake/internal/object/replication"
 )
 
 // accessOutcome is what a command that has accepted a loss says of the accounts. It comes from their rows, and never
@@ -75,4 +77,23 @@ func concludeReopening(cmd *cobra.Command, client *admin.Client, s account.Snaps
 		return accessOutcome{word: accessRenewed}
 	}
 	return accessOutcome{accessPartlyRenewed, kept}
+}
+
+// explainPromotedAccess goes by the keys, since another command may have promoted the site after the first snapshot.
+func explainPromotedAccess(before, after account.Snapshot, name string, wasToRenew bool) string {
+	configured := []account.Account{{Name: name}}
+	old, _ := before.Find(name, configured)
+	present, _ := after.Find(name, configured)
+	isOld := func(key []byte) bool {
+		return slices.ContainsFunc(old.Keys, func(other []byte) bool { return bytes.Equal(key, other) })
+	}
+	switch link := before.LinkOf(name); {
+	case !wasToRenew && link.State() != replication.Promoted:
+		return ""
+	case after.Version == 0:
+		return "The site has been promoted, but its access could not be read."
+	case wasToRenew && !slices.ContainsFunc(present.Keys, isOld):
+		return "Access has been renewed."
+	}
+	return "This site had been promoted already, so access stays as that left it."
 }

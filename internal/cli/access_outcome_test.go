@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/base64"
 	"io"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/object/account"
+	"strake/internal/object/objecttest"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/test/harness"
@@ -155,5 +157,20 @@ func TestAPausedCommandsChoiceGivesWayToWhatCameAfterIt(t *testing.T) {
 			}
 			o.expectKeys(!isAnotherLoss)
 		})
+	}
+}
+
+func TestAPromotionReportsARenewalOnlyIfTheKeysHaveChanged(t *testing.T) {
+	accounts := account.Registry{Executor: objecttest.NewStore(), Random: rand.Reader}
+	load := func() account.Snapshot {
+		return must.Get(account.Load(t.Context(), accounts.Executor, account.Snapshot{}))
+	}
+	must.Get(accounts.Create(t.Context(), "acme"))
+	before := load()
+	for slot := range account.KeyCount + 1 {
+		if said := explainPromotedAccess(before, load(), "acme", true); strings.Contains(said, "renewed") != (slot == account.KeyCount) {
+			t.Errorf("with %d keys replaced, it says: %s", slot, said)
+		}
+		must.Get(accounts.Rotate(t.Context(), "acme", slot%account.KeyCount))
 	}
 }

@@ -162,12 +162,11 @@ func promote(cmd *cobra.Command, a accounts, name string, choice account.Choice,
 	if here.RenewAccess && name == a.cluster.Account {
 		recordOwnKeys(cmd, a.client)
 	}
-	if link := before.LinkOf(name); link.State() == replication.Promoted {
-		newProgress(cmd).say("This site had been promoted already, so access stays as that left it. strake account keys %s shows the keys.", name)
-	} else if here.RenewAccess {
-		newProgress(cmd).say("Access has been renewed. strake account keys %s shows the new keys.", name)
+	after := readForWarning(cmd, a.client)
+	if said := explainPromotedAccess(before, after, name, here.RenewAccess); said != "" {
+		newProgress(cmd).say("%s strake account keys %s shows the keys.", said, name)
 	}
-	warnOfHeldRules(cmd, readForWarning(cmd, a.client))
+	warnOfHeldRules(cmd, after)
 	return nil
 }
 

@@ -8,7 +8,7 @@ An independent test of recovery paused the coordinators for 14 s during `extent 
 
 The command asks for the least version before and after its order, and took an unanswered question for a loss. The decision then found nothing closed. The report came from the operator's choice, and not from what had been done.
 
-The same report was false if another command had kept an account meanwhile, or if `account reopen NAME` found the account open after its prompt.
+The same report was false if another command had kept an account meanwhile, or if `account reopen NAME` found the account open after its prompt. By reading, so was that of `site promote`, if another had promoted the site just before; it now compares the keys.
 
 ## Fix
 
