@@ -21,4 +21,21 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 var Scripts = []Script{
 	{Path: "calls/full-disk-stops-leaderless-writes.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
+
+	{Path: "capacity/crowd-completes-no-upload.py", Long: true},
+	{Path: "capacity/crowd-overflows-accept-queue.py", Long: true},
+	{Path: "capacity/deleted-table-stays-charged.py", Long: true},
+	{Path: "capacity/emptied-account-stays-over-quota.py", Long: true},
+	{Path: "capacity/full-hard-disks-stop-coding.py", Long: true},
+	{Path: "capacity/hard-disks-full-unreported.py", Long: true},
+	{Path: "capacity/one-hard-disk-slows-repair.py", Long: true},
+	{Path: "capacity/repair-insists-on-hard-disks.py", Long: true},
+	{Path: "capacity/repair-stops-all-moves.py", Long: true},
+	{Path: "capacity/rewrite-wants-four-copies.py", Long: true},
+	{Path: "capacity/row-deletes-wedge-full-cluster.py", Long: true},
+	{Path: "capacity/rows-delay-blob-collection.py", Long: true},
+	{Path: "capacity/scans-pass-budget.py", Long: true},
+	{Path: "capacity/shedding-starves-larger-requests.py", Long: true},
+	{Path: "capacity/slow-downloads-block-small-reads.py", Long: true},
+	{Path: "capacity/waiting-rows-keep-buffers.py", Long: true},
 }

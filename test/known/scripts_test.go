@@ -28,7 +28,7 @@ func TestOpenBugs(t *testing.T) {
 	if len(scripts) == 0 {
 		t.Skip("no open bug has a script of this kind")
 	}
-	python, strake := pythonWithSDKs(t), cluster.Binary(t)
+	python, strake := pythonWith(t, "open-bugs", "scripts/requirements.txt"), cluster.Binary(t)
 	environment := append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1", "no_proxy=*", "NO_PROXY=*")
 	for _, release := range []cluster.Release{cluster.Format2, cluster.Format6, cluster.Format7} {
 		environment = append(environment, "STRAKE_"+strings.ToUpper(string(release))+"="+release.Binary(t))
@@ -55,12 +55,29 @@ func TestOpenBugs(t *testing.T) {
 	}
 }
 
-func pythonWithSDKs(t *testing.T) string {
-	environment := must.Get(filepath.Abs("../../.cache/open-bugs"))
+// Most scripts are too long for CI to run, so this is what notices that one has been broken.
+func TestTheScriptsPassTheirLinterAndTypeChecker(t *testing.T) {
+	python := pythonWith(t, "script-checkers", "scripts/checkers.txt")
+	for _, args := range [][]string{
+		{"ruff", "check", "--no-cache", "."},
+		{"ruff", "format", "--no-cache", "--diff", "."},
+		{"mypy", "--strict", "--cache-dir", t.TempDir(), "."},
+	} {
+		command := exec.CommandContext(t.Context(), python, append([]string{"-m"}, args...)...)
+		command.Dir = "scripts/capacity"
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Errorf("%s: %v\n%s", strings.Join(args, " "), err, output)
+		}
+	}
+}
+
+// pythonWith returns the interpreter of an environment in .cache, which has the packages that a file lists.
+func pythonWith(t *testing.T, name, requirements string) string {
+	environment := must.Get(filepath.Abs("../../.cache/" + name))
 	python := filepath.Join(environment, "bin", "python")
 	for _, step := range [][]string{
 		{"python3", "-m", "venv", environment},
-		{python, "-m", "pip", "install", "--quiet", "--disable-pip-version-check", "--requirement", "scripts/requirements.txt"},
+		{python, "-m", "pip", "install", "--quiet", "--disable-pip-version-check", "--requirement", requirements},
 	} {
 		if output, err := exec.Command(step[0], step[1:]...).CombinedOutput(); err != nil {
 			t.Fatalf("%s: %v\n%s", strings.Join(step, " "), err, output)
