@@ -39,6 +39,11 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [log-disk-counts-as-room](log-disk-counts-as-room.md) | Emptying a disk filled a node that had a log disk, and writes got 503. | fixed |
 | [stale-copy-drops-disk](stale-copy-drops-disk.md) | A disk was let go unemptied when an old copy of it was listed in its place. | fixed |
 | [moves-leave-tiny-extents](moves-leave-tiny-extents.md) | Each move of a range left a tiny extent, which nothing ever joined with others. | fixed |
+| [repair-stops-all-moves](repair-stops-all-moves.md) | Replacing one hard disk filled the SSDs. | open |
+| [repair-insists-on-hard-disks](repair-insists-on-hard-disks.md) | Extents stayed at two copies beside an empty SSD. | open |
+| [one-hard-disk-slows-repair](one-hard-disk-slows-repair.md) | A rack was repaired through one hard disk. | open |
+| [full-hard-disks-stop-coding](full-hard-disks-stop-coding.md) | Nothing was coded when room was needed most. | open |
+| [hard-disks-full-unreported](hard-disks-full-unreported.md) | The alert never fired in a larger cluster. | open |
 
 ## Ranges and failover
 
@@ -170,6 +175,17 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [collector-moves-four](collector-moves-four.md) | A server moved four blobs at a time, so garbage came 37 times as fast as it went. | fixed |
 | [cold-flush](cold-flush.md) | A flush that waited for filters which were not cached stopped a server's writes for over 10 s. | fixed |
 | [cold-writes](cold-writes.md) | Writes that waited for tables shrank their range's credit, and others then waited for over 20 s. | fixed, unless each waits for over half a second |
+| [row-deletes-wedge-full-cluster](row-deletes-wedge-full-cluster.md) | Deleting rows took the last byte of a full cluster. | open |
+| [emptied-account-stays-over-quota](emptied-account-stays-over-quota.md) | An account that had deleted everything stayed over its quota. | open |
+| [deleted-table-stays-charged](deleted-table-stays-charged.md) | A deleted table counted against its quota for five minutes. | open |
+| [rows-delay-blob-collection](rows-delay-blob-collection.md) | Overwritten blobs filled the disks beside a large table. | open |
+| [rewrite-wants-four-copies](rewrite-wants-four-copies.md) | Encryption was refused in spite of the documented room. | open |
+| [slow-downloads-block-small-reads](slow-downloads-block-small-reads.md) | Slow downloads got every small read refused. | open |
+| [scans-pass-budget](scans-pass-budget.md) | Scans took a node to twice its memory budget. | open |
+| [waiting-rows-keep-buffers](waiting-rows-keep-buffers.md) | Waiting writes kept buffers that no pool counted. | open |
+| [shedding-starves-larger-requests](shedding-starves-larger-requests.md) | Larger requests were refused for as long as a crowd lasted. | open |
+| [crowd-completes-no-upload](crowd-completes-no-upload.md) | No upload of a crowd ended. | open |
+| [crowd-overflows-accept-queue](crowd-overflows-accept-queue.md) | Requests waited for 30 s in the kernel. | open |
 
 ## Blobs
 
