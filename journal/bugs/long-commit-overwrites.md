@@ -24,14 +24,19 @@ The baseline covers the container's generation, the ETag, changes of tags and ti
 | Have every write cancel the blob's transfers. | It adds a scan to every ordinary write. |
 | Lock the blob from the first step, so that the write takes its place in time. | One request could keep all others from a blob for minutes, and each read would have to wait too. |
 
+An independent test of this fix found that a file's rename in steps still brought back a directory that had been deleted meanwhile, since the baseline covers only the destination's own rows.
+Looking at the directory at each prolongation would have left a window of 3 s. So the last step now holds the directory's lock, and is refused if that has gone or has been made anew.
+
 ## Limits
 
+The Blob API has no directories, so a recursive delete does not stop a commit or a copy beneath it whose destination does not exist yet. A directory's rename takes no baseline: as before, it replaces files for as long as its client's connection stays open.
 A read writes nothing, and neither does a refused request, such as a delete that gets 404. So neither stops a write in steps whose connection is still open.
 An owner of 0.9.0 neither gives a baseline nor checks one, so the fix holds once the nodes have been upgraded. It needs no finalize.
 
 ## Tests
 
 `TestAWriteInStepsUndoesNoWriteThatCameAfterItsTime` tries twelve kinds of later write against a commit, a copy and a rename, both midway and just before the last step.
+`TestARenameInStepsBringsNoDirectoryBack` and `TestNoDirectoryIsDeletedJustAheadOfTheLastStepOfARenameIntoIt` take the directory away.
 `TestAWriteInStepsOutlastsWhatItDoesNotUndo` has leases, snapshots, early writes, and a destination that is absent for minutes.
 
 ## Cost

@@ -23,6 +23,9 @@ type mover struct {
 	// goOn renews the life of the whole rename, between a blob's parts. It is nil while other blobs are being copied.
 	goOn func() error
 
+	// aroundCommit, if it is set, is called in place of the last step of a copy in parts.
+	aroundCommit func(commit func() error) error
+
 	*blob.Movable               // The only part, or the first without its pieces.
 	delivery      blob.Delivery // What that said, before the rename changed its properties.
 }
@@ -78,8 +81,14 @@ func (n *renaming) receive(to blob.Ref, m *mover, k blob.Conditions) (blob.Recei
 	var receipt blob.Receipt
 	transfer := blob.NewTransfer()
 	err := n.sendParts(m, transfer)
-	if err == nil {
+	commit := func() (err error) {
 		receipt, err = transfer.Commit(n.life.Context(), to, m.Properties, k)
+		return err
+	}
+	if err == nil && m.aroundCommit != nil {
+		err = m.aroundCommit(commit)
+	} else if err == nil {
+		err = commit()
 	}
 	if err != nil {
 		blobapi.CleanUp(n.life, func(ctx context.Context) error { return transfer.Abort(ctx, m.to) })

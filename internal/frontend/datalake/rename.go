@@ -15,7 +15,10 @@ import (
 
 const renameSourceHeader, renameOperation = "x-ms-rename-source", "RenameFile"
 
-var errNoSource = rest.Fail("SourcePathNotFound", "")
+var (
+	errNoSource = rest.Fail("SourcePathNotFound", "")
+	errNoParent = rest.Fail("RenameDestinationParentPathNotFound", "")
+)
 
 // renaming is a request to move a file or a directory to the request's path.
 type renaming struct {
@@ -26,6 +29,7 @@ type renaming struct {
 	merging     bool // The destination is a directory that may have had blobs beneath it already.
 	mayBeStaged bool // There may be blobs beneath the destination that have only uncommitted blocks.
 	copier      *blobapi.Copier
+	parent      found // The destination's directory, as the request first saw it.
 
 	plan     plan
 	recorded time.Time // When this request stored the record of a directory.
@@ -149,7 +153,7 @@ func (n *renaming) begin(locked *intentLock) error {
 // moveFile moves the locked source to the request's path, in the place of what was found there.
 func (n *renaming) moveFile(source *intentLock, existing found) error {
 	n.path = blob.WithBaseline(n.path)
-	err := n.copyLocked(&mover{source: source, to: n.path, conditions: n.Source, goOn: n.extendForParts}, func(m *mover) error {
+	err := n.copyLocked(&mover{source: source, to: n.path, conditions: n.Source, goOn: n.extendForParts, aroundCommit: n.withinSameParent}, func(m *mover) error {
 		if _, err := n.relabel(&m.Properties); err != nil {
 			return err
 		}
@@ -186,6 +190,26 @@ func (n *renaming) extendForParts() (err error) {
 	return err
 }
 
+// withinSameParent keeps a long rename from bringing back a directory that has been deleted or renamed since it began.
+// While it has that directory's lock, no other request can begin to take it away.
+func (n *renaming) withinSameParent(commit func() error) error {
+	parent, nested := parentOf(n.path)
+	if !nested {
+		return commit()
+	}
+	return n.withSoleLock(parent, func(*intentLock) error {
+		switch now, err := lookUp(n.life.Context(), parent); {
+		case err != nil:
+			return asUnapplied(err)
+		case now.kind == absent:
+			return errNoParent
+		case n.parent.hasBlob() && (!now.hasBlob() || now.Created != n.parent.Created):
+			return rest.Fail(blob.WrittenSince, "")
+		}
+		return commit()
+	})
+}
+
 // receiveFile puts the source at the request's path, in the place of what was found there.
 func (n *renaming) receiveFile(m *mover, existing found) error {
 	receipt, err := n.receive(n.path.IfSame(&existing.Properties), m, n.Target)
@@ -217,9 +241,11 @@ func (n *renaming) checkDestination(source kind) (found, error) {
 	case err != nil:
 		return existing, err
 	case above.kind == absent:
-		return existing, rest.Fail("RenameDestinationParentPathNotFound", "")
+		return existing, errNoParent
 	case above.kind == file:
 		return existing, errConflict
+	case n.parent.kind == absent:
+		n.parent = above
 	}
 	_, err = unmarkedParents(n.life.Context(), n.path)
 	return existing, err

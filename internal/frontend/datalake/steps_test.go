@@ -172,6 +172,53 @@ func TestAWriteInStepsOutlastsWhatItDoesNotUndo(t *testing.T) {
 	}
 }
 
+func TestARenameInStepsBringsNoDirectoryBack(t *testing.T) {
+	remove := func(w *world) { w.expect(http.StatusOK, "DELETE top/job?recursive=true", "") }
+	for name, tc := range map[string]struct {
+		later  func(*world)
+		status int
+		left   string
+	}{
+		"nothing":             {func(*world) {}, http.StatusCreated, "top/ top/job/ top/job/target"},
+		"a file beside it":    {func(w *world) { w.putBlob("top/job/other", "") }, http.StatusCreated, "top/ top/job/ top/job/other top/job/target"},
+		"a delete":            {remove, http.StatusNotFound, "source top/"},
+		"a delete from above": {func(w *world) { w.expect(http.StatusOK, "DELETE top?recursive=true", "") }, http.StatusNotFound, "source"},
+		"a rename":            {func(w *world) { w.expect(http.StatusCreated, "PUT done?mode=legacy", "", from("top/job")...) }, http.StatusNotFound, "done/ source top/"},
+		"a new directory": {func(w *world) {
+			remove(w)
+			w.expect(http.StatusCreated, "PUT top/job?resource=directory", "")
+		}, http.StatusServiceUnavailable, "source top/ top/job/"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStepsWorld(t, func(w *world) {
+				a := w.sendSlowly(renameIntoJob, time.Second, renameIntoJob.step, limits.LastEffect, func() { tc.later(w) })
+				time.Sleep(time.Minute)
+				if left := strings.Join(w.names(""), " "); a.status != tc.status || left != tc.left {
+					w.Errorf("it got %d %s, and has left %q", a.status, a.body, left)
+				}
+			})
+		})
+	}
+}
+
+var renameIntoJob = longWrite{func(w *world) (string, string, []string) {
+	w.commitLetters("source", manyLetters)
+	w.expect(http.StatusCreated, "PUT top/job?resource=directory", "")
+	return "PUT top/job/target?mode=legacy", "", from("source")
+}, "blob.receive-part", "blob.commit-transfer"}
+
+func TestNoDirectoryIsDeletedJustAheadOfTheLastStepOfARenameIntoIt(t *testing.T) {
+	for _, directory := range []string{"top", "top/job"} {
+		inStepsWorld(t, func(w *world) {
+			var deleted answer
+			a := w.sendSlowly(renameIntoJob, time.Second, renameIntoJob.last, limits.LastEffect, func() { deleted = w.send("DELETE "+directory+"?recursive=true", "") })
+			if deleted.succeeded() && len(w.names(directory)) > 0 {
+				w.Errorf("%s has been deleted, and the rename got %d and has left %q", directory, a.status, w.names(""))
+			}
+		})
+	}
+}
+
 func TestACreateThatALeaseRefusesMarksNoDirectory(t *testing.T) {
 	for _, leased := range []string{"a", "a/b", "a/b/path"} {
 		for _, resource := range []string{"file", "directory"} {
