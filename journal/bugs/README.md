@@ -131,6 +131,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [expiry-deletes-eight](expiry-deletes-eight.md) | An expiry rule deleted eight blobs at a time in the whole cluster, and a new leader began again. | fixed |
 | [removed-rule-returns](removed-rule-returns.md) | A recovery brought back a removed rule, which deleted blobs. | fixed |
 | [old-release-frees-held-rule](old-release-frees-held-rule.md) | A command of 0.9.0 put a held rule in force again. | fixed before its release |
+| [stalled-notice-stays](stalled-notice-stays.md) | The status called a rule stalled after its container had gone. | fixed before its release |
 | [kept-blobs-never-cooled](kept-blobs-never-cooled.md) | A blob that a rule could not delete was never cooled either. | fixed |
 | [cooling-stops-expiry](cooling-stops-expiry.md) | A rule stopped deleting just when the cluster was full. | fixed |
 

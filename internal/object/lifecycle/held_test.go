@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -281,5 +282,30 @@ func TestAHeldRuleIsSafeWithAReleaseThatKnowsNoHolds(t *testing.T) {
 				t.Errorf("%+v has deleted %d: %v", r, deleted, err)
 			}
 		}
+	})
+}
+
+func TestARuleWhoseContainerHasGoneIsNotStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newRuled(t)
+		var isLost atomic.Bool
+		isLost.Store(true)
+		w.lead(refusing{objecttest.Mapped{Store: w.store}, func(command *partition.Command, _ partition.Request) error {
+			if isLost.Load() && strings.HasPrefix(command.Name, "blob.list") {
+				return rpc.Errorf(rpc.Unavailable, "the range is lost")
+			}
+			return nil
+		}})
+		expectStalled := func(want int) {
+			w.store.Advance(time.Hour)
+			time.Sleep(4 * rangeTimeout)
+			if stalled := w.report.Load().Stalled; len(stalled) != want {
+				t.Fatalf("the report is %q, and should name %d rules", stalled, want)
+			}
+		}
+		expectStalled(3)
+		must.Succeed(t, errors.Join(w.scans.Delete(t.Context(), blob.Conditions{}), w.feed.Delete(t.Context(), blob.Conditions{})))
+		isLost.Store(false)
+		expectStalled(0)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"strake/internal/object/catalog"
+	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/wait"
 )
@@ -81,6 +82,9 @@ func (p *pass) run(ctx context.Context, l Runner, s sweeper, steps *semaphore.We
 	p.running = false
 	if p.deleted > 0 {
 		l.Log.Info("a rule has expired "+deletes, "deleted", p.deleted)
+	}
+	if isMissing(err) {
+		p.passedOver, p.passedOverBefore = nil, nil
 	}
 	if err != nil {
 		l.Log.Debug("a rule cannot be applied at present", "error", err)
@@ -152,7 +156,16 @@ func (p *pass) step(ctx context.Context, l Runner, s *sweeper, from []byte) (nex
 	if jobs, err := s.known.JobsOf(p.account); err != nil || !slices.Contains(rulesOf(jobs), p.rule) {
 		return nil, 0, errRuleEnded
 	}
-	return p.sweep(ctx, *s, from)
+	if next, deleted, err = p.sweep(ctx, *s, from); isMissing(err) {
+		return nil, deleted, nil
+	}
+	return next, deleted, err
+}
+
+// isMissing reports whether the rule's container or table has gone, and with it all that was due.
+func isMissing(err error) bool {
+	refusal, refused := errors.AsType[*partition.Refusal](err)
+	return refused && (refusal.Code == catalog.Containers.NotFound || refusal.Code == catalog.Tables.NotFound)
 }
 
 func (p *pass) note(bookmarks *Bookmarks, i int, left keys.Interval, deleted int64) {
