@@ -15,7 +15,8 @@ var (
 	UseMasterKey = rpc.Procedure[string, rpc.None]{ID: 0x0371, Name: "streams.use-master-key"}
 
 	// AskForShare asks a coordinator for what it has of the master key with that ID. Only one who has a share of that key can read the answer.
-	AskForShare = rpc.Procedure[string, []byte]{ID: 0x0373, Name: "streams.master-key-share", AnyFormat: true}
+	// It crosses branches, since a coordinator follows none until it has led.
+	AskForShare = rpc.Procedure[string, []byte]{ID: 0x0373, Name: "streams.master-key-share", AnyBranch: true, AnyFormat: true}
 
 	// DescribeEncryption goes through all extents.
 	DescribeEncryption = rpc.Procedure[rpc.None, Encryption]{ID: 0x0372, Name: "streams.encryption"}

@@ -367,6 +367,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [replacement-gets-master-key](replacement-gets-master-key.md) | `coordinator replace` copied the master key beside the data, though it was kept elsewhere. | fixed |
 | [mistyped-secret-is-token](mistyped-secret-is-token.md) | `File:admin-token` became the admin token. | fixed |
 | [apply-drops-other-case](apply-drops-other-case.md) | `[[Accounts]]` in a declared file dropped the accounts above it. | fixed |
+| [rebuild-ends-rotation](rebuild-ends-rotation.md) | After a rebuild, no master key could be replaced, and a restarted coordinator could lack the key. No release had this. | fixed |
 
 ## Import, and copies from outside
 

@@ -88,6 +88,10 @@ func TestSharesAreReplacedThoughEveryNodeStopsAtEachStep(t *testing.T) {
 	c.StartNodes(c.IDs("")...)
 	awaitHealthy(c)
 	markers, first := c.PlantMarkers(), encryption(c, "status")
+	c.Wipe(coordinators...) // After a rebuild, only a coordinator that has led follows its branch.
+	c.StartNodes(coordinators...)
+	c.Await("the rebuild", func() error { _, err := c.Run("coordinator", "rebuild"); return err })
+	awaitServing(c, markers)
 
 	wantRefusal(t, c, "is not the first on c1, c2, c3; copy each one's share", "encryption", "rotate")
 	send("c1", readFile(t, masterKeyOf(c, "c1")))

@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"context"
+	"crypto/cipher"
 	"crypto/sha3"
 	"encoding/base64"
 	"errors"
@@ -141,7 +142,7 @@ func (m Master) hasShareOf(holder string) bool {
 func (m *Masters) Tell(id string) (sealed []byte, err error) {
 	master := m.recall(id)
 	if master.ID == "" {
-		return nil, rpc.Errorf(rpc.NotFound, "this coordinator has nothing of the master key %s", id)
+		return nil, rpc.Errorf(rpc.NotFound, "a coordinator has nothing of that key")
 	}
 	var text string
 	if master.IsWhole() {
@@ -161,27 +162,46 @@ func (m *Masters) gather(master Master) (Master, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), gatherTimeout)
 	defer cancel()
 	others, id, channel := m.Others(), master.ID, newSealer(master.channel)
-	answers := make(chan Master, len(others))
+	type answer struct {
+		told Master
+		err  error // The last, once the time is over.
+	}
+	answers := make(chan answer, len(others))
 	for _, other := range others {
 		go func() {
-			for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = gatherPause {
-				sealed, _ := stream.AskForShare.Call(ctx, other, id) // No failure gives text that parses.
-				text, _ := channel.Open(nil, nil, sealed, nil)
-				if told, err := ParseMasters(string(text)); err == nil && told[0].ID == id {
-					answers <- told[0]
-					return
+			var a answer
+			for pause := time.Duration(0); a.told.ID == "" && wait.Sleep(ctx, pause) == nil; pause = gatherPause {
+				if told, err := ask(ctx, other, id, channel); ctx.Err() == nil || a.err == nil {
+					a = answer{told, err}
 				}
 			}
+			answers <- a
 		}()
 	}
-	for !master.IsWhole() {
-		select {
-		case told := <-answers:
-			master = master.with(told)
-		case <-ctx.Done():
-			return master, master.CheckWhole()
+	var failures string
+	for i := 0; i < len(others) && !master.IsWhole(); i++ {
+		if a := <-answers; a.err != nil {
+			failures += "; " + a.err.Error()
+		} else {
+			master = master.with(a.told)
 		}
+	}
+	if err := master.CheckWhole(); err != nil {
+		return master, fmt.Errorf("%w%s", err, failures)
 	}
 	m.remember(master)
 	return master, nil
+}
+
+func ask(ctx context.Context, other rpc.Caller, id string, channel cipher.AEAD) (Master, error) {
+	sealed, err := stream.AskForShare.Call(ctx, other, id)
+	if err != nil {
+		return Master{}, err
+	}
+	text, _ := channel.Open(nil, nil, sealed, nil) // A failure leaves no text, which does not parse.
+	told, err := ParseMasters(string(text))
+	if err != nil || told[0].ID != id {
+		return Master{}, errors.New("a coordinator's answer cannot be read")
+	}
+	return told[0], nil
 }

@@ -106,7 +106,7 @@ func TestAKeyIsGatheredAsSoonAsAMajorityRuns(t *testing.T) {
 		first := h.startWithShare("c0")
 		h.startWithShare("c1")
 		h.start("c2", NewMasterText())
-		if _, err := first.Find(h.whole.ID); !strings.Contains(fmt.Sprint(err), "only 2 of the 3 shares") {
+		if _, err := first.Find(h.whole.ID); !strings.Contains(fmt.Sprint(err), "only 2 of the 3 shares") || !strings.Contains(err.Error(), "has nothing of that key") {
 			h.t.Fatalf("two shares and another key give %v", err)
 		}
 		time.AfterFunc(time.Second, func() { h.startWithShare("c3") })
