@@ -81,7 +81,7 @@ var codes = rest.Codes{
 	"InvalidPageRange": {Status: 416, Message: "The page range specified is invalid."},
 
 	blob.Changed:      {Status: 503, Message: "The blob was changed while the request was being served. Nothing has been applied."},
-	blob.WrittenSince: {Status: 503, Message: "The blob was written while this long request was being served. Nothing has been applied."},
+	blob.WrittenSince: {Status: 503, Message: "The blob may have been written while this long request was being served. Nothing has been applied."},
 	blob.IntentLocked: {Status: 503, Message: "Another request is renaming or deleting this path. Nothing has been applied."},
 	blob.CannotShare:  {Status: 503, Message: "No coordinator leads. Nothing has been applied."},
 	"UploadExpired":   {Status: 503, Message: "The request body arrived too slowly, and was not kept."},

@@ -310,7 +310,7 @@ class Deployed(Cluster):
 
     def __init__(self, racks: Sequence[str], *flags: str) -> None:
         super().__init__()
-        self.hosts = mount(ROOT / "hosts", 4096)
+        self.hosts = mount(ROOT / "hosts", 8192)
         self.hard_disks: dict[str, list[Path]] = {}
         self.running: dict[str, subprocess.Popen[str]] = {}
         (ROOT / "hosts.txt").write_text("".join(f"127.0.0.1 {rack}\n" for rack in racks))
