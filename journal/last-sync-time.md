@@ -52,7 +52,7 @@ Each of the three objections turned out smaller than we had thought.
 | objection | what became of it |
 | --- | --- |
 | Steady writes on every node | Only a primary makes them, once for each published time. The bound is raised a second further than needed, so many accounts share a write. A lead of minutes would have saved more, and dated writes that far ahead after every loss. |
-| One wrong step misdates every account | The bound is the published time, and not the highest calendar. The secondary accepts no time that is in its own future, so both sites must be wrong. It is used only after a loss. |
+| One wrong step misdates every account | The bound is the published time, and not the highest calendar. The secondary accepts no time that is in its own future, so both sites must be wrong. It is used only after a loss that may have taken rows back, which [we first got wrong](bugs/rebuild-misdates-writes.md). |
 | It fails once the nodes are written off | It does, but one disk is enough. That is [date-bound-lost](bugs/date-bound-lost.md). |
 
 The bound could have ridden on the nodes' heartbeats, with no new call. But an old leader may raise it until its owners are fenced, so a range needs an answer from after its own takeover.

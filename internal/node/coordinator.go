@@ -44,6 +44,7 @@ func (p *process) addCoordinator() error {
 		Endpoint: p.endpoint, Health: detector, MasterKeys: masterKeys, Log: p.log.With("role", "stream-manager"),
 		ShutOut:  func(id string) bool { return p.membership.Current().Removes(id) },
 		Replaced: func(id string) bool { return len(p.membership.Current().Predecessors(id)) > 0 },
+		KeptRows: reopening.KeptRows,
 		BeforeLoss: func(ctx context.Context, ofLog bool) error {
 			if ofLog {
 				return ranges.RaiseLeastVersion(ctx)

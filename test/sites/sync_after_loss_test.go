@@ -89,3 +89,21 @@ func TestALossMisdatesNoWriteWhileTheCalendarIsRight(t *testing.T) {
 		}
 	})
 }
+
+func TestALossThatTakesNoRowBackMisdatesNoOtherRange(t *testing.T) {
+	withPair(t, func(p *pair) {
+		ctx, c := p.Context(), p.primary
+		must.Get(p.From.Accounts.Create(ctx, "unlinked"))
+		must.Succeed(p, c.Admin.ScatterAt(ctx, [][]byte{[]byte("unlinked")}))
+		p.link()
+		p.publishAhead()
+		c.SetClocks(0)
+		must.Succeed(p, p.put(own(c), "a", scan))
+		c.LoseBlobBytes()
+		c.ForceSeals()
+		c.RestartStorage()
+		if off := time.Until(must.Get(site.LatestDate(ctx, p.From.Accounts.Executor, "unlinked"))); off > wrongStep/2 {
+			p.Errorf("an account that has no link dates its writes %s ahead", off)
+		}
+	})
+}

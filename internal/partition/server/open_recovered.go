@@ -41,10 +41,11 @@ func (r *Range) findForgottenBlobs() (shortened bool, err error) {
 // passDateBound comes after the replay, and before any checkpoint. A loss since the last of those may have taken closed timestamps
 // with it, which a second site goes on showing. Without one, the range has its own, and the bound would only misdate its writes.
 func (r *Range) passDateBound() error {
-	if r.inheritedBase >= max(r.versions.Base(), r.server.base.ordered.Load()) || !r.server.config.Format.AtLeast(format.V10) {
+	base := max(r.versions.Base(), r.server.base.ordered.Load())
+	if r.inheritedBase >= base || !r.server.config.Format.AtLeast(format.V10) {
 		return nil
 	}
-	bound, err := r.Set.DateBound()
+	bound, err := r.Set.DateBound(r.inheritedBase, base)
 	if err == nil {
 		r.clock.Pass(rangetime.Ticks(bound))
 	}

@@ -45,6 +45,6 @@ func (s *Set) LinkAgain(id stream.ExtentID) (forgotten bool, err error) {
 }
 
 // DateBound is stream.RecallDateBound.
-func (s *Set) DateBound() (base.Ticks, error) {
-	return stream.RecallDateBound.CallWithin(s.ctx, slowManagerTimeout, s.client.config.Leader, rpc.None{})
+func (s *Set) DateBound(from, to uint64) (base.Ticks, error) {
+	return stream.RecallDateBound.CallWithin(s.ctx, slowManagerTimeout, s.client.config.Leader, stream.RecallDateBoundRequest{From: from, To: to})
 }

@@ -22,7 +22,8 @@ const (
 // dateKeeper has the nodes store the date bound, and asks them for it. See stream.RaiseDateBound.
 type dateKeeper struct {
 	*leadership
-	meta *metadata
+	meta     *metadata
+	keptRows func(from, to uint64) (bool, error)
 
 	turn    wait.Slots    // One round runs at a time, and serves those who wait for it too.
 	recalls atomic.Uint64 // Counts the rounds that have begun to recall the bound.
@@ -49,7 +50,12 @@ func (k *dateKeeper) raise(ctx context.Context, at base.Ticks) (none rpc.None, e
 }
 
 // recall answers by a round that began after it was called, since an earlier leader may have raised the bound until its owners were fenced.
-func (k *dateKeeper) recall(ctx context.Context, _ rpc.None) (base.Ticks, error) {
+func (k *dateKeeper) recall(ctx context.Context, request stream.RecallDateBoundRequest) (base.Ticks, error) {
+	if k.keptRows != nil {
+		if kept, err := k.keptRows(request.From, request.To); kept || err != nil {
+			return 0, err
+		}
+	}
 	begun := k.recalls.Load()
 	if err := k.turn.Acquire(ctx); err != nil {
 		return 0, err

@@ -14,7 +14,7 @@ const someDate = base.Ticks(1000 * base.TicksPerSecond)
 
 func (c *cluster) wantDateBound(least base.Ticks) {
 	c.Helper()
-	if got := call(c.leaderState, stream.RecallDateBound, rpc.None{}); got < least || got.Time().Sub(least.Time()) > dateBoundLead {
+	if got := call(c.leaderState, stream.RecallDateBound, stream.RecallDateBoundRequest{}); got < least || got.Time().Sub(least.Time()) > dateBoundLead {
 		c.Errorf("the date bound is %d, and was raised to %d", got, least)
 	}
 }

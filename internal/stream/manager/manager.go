@@ -98,7 +98,7 @@ func newManager(config Config, meta *metadata) *Manager {
 	m.salvager = &salvager{leadership: l, meta: meta, tracker: m.tracker, sealer: m.sealer, converter: m.converter, beforeLoss: config.BeforeLoss}
 	m.verifier = &verifier{leadership: l, meta: meta, assessor: m.assessor, tracker: m.tracker}
 	m.keys = &keyKeeper{leadership: l, meta: meta, masters: config.MasterKeys}
-	m.dates = &dateKeeper{leadership: l, meta: meta, turn: wait.NewSlots(1)}
+	m.dates = &dateKeeper{leadership: l, meta: meta, keptRows: config.KeptRows, turn: wait.NewSlots(1)}
 	m.usages = &usageTracker{leadership: l, meta: meta, usage: map[*extent]map[stream.SetID]int64{}}
 	return m
 }

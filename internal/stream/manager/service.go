@@ -26,6 +26,9 @@ type Config struct {
 	// BeforeLoss is called before any extent is sealed by force, and can prevent that by failing. It is told whether a log is among them. It may be nil.
 	BeforeLoss func(ctx context.Context, ofLog bool) error
 
+	// KeptRows reports whether no row has gone back between two least versions. It may be nil.
+	KeptRows func(from, to uint64) (bool, error)
+
 	// MasterKeys may be nil if the cluster is not encrypted. A new one is if they hold a key.
 	MasterKeys *keyring.Masters
 
