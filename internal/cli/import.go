@@ -59,7 +59,7 @@ difference, and every blob reads back as it was sent. No later import touches wh
 }
 
 func (a accounts) importConfig(cmd *cobra.Command, name, prefix string) (config importer.Config, err error) {
-	config = importer.Config{Executor: a.Executor, Account: name, Tell: func(e importer.Event) { tellOfImport(cmd, e) }}
+	config = importer.Config{Executor: a.Executor, Leader: a.client.Leader, Account: name, Tell: func(e importer.Event) { tellOfImport(cmd, e) }}
 	connection := os.Getenv(importVariable)
 	if connection == "" {
 		return config, errors.New("set " + importVariable + " to the connection string of the account to copy")

@@ -417,6 +417,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [small-blocks-fail-import](small-blocks-fail-import.md) | A final import failed on a blob of very many small blocks. | fixed |
 | [copy-lowers-metadata](copy-lowers-metadata.md) | A copy from outside put the names of metadata in lower case. | fixed |
 | [cooling-blocks-import](cooling-blocks-import.md) | A rule kept an import from catching up. | fixed |
+| [final-import-across-loss](final-import-across-loss.md) | An import finished though the cluster had lost a blob's bytes during its check. | fixed |
 
 ## Backups and restores
 
@@ -564,6 +565,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [sealed-primary-stalls-link](sealed-primary-stalls-link.md) | A link stopped for good after a forced seal, with the wrong advice. | fixed |
 | [resumed-failover-skips-formats](resumed-failover-skips-formats.md) | A failover that was run again did not compare the sites' formats. | fixed |
 | [sync-time-after-loss](sync-time-after-loss.md) | After a loss and a step back of the calendar, writes were dated before the Last Sync Time. | fixed |
+| [rebuild-misdates-writes](rebuild-misdates-writes.md) | A rebuild that lost nothing made other accounts date their writes by the date bound. No release had this. | fixed |
 | [date-bound-lost](date-bound-lost.md) | That can still happen once every storage disk of the primary is lost. | open |
 
 ## Maintenance, the status and the dashboard

@@ -12,6 +12,7 @@ import (
 
 	blobfrontend "strake/internal/frontend/blob"
 	"strake/internal/object/blob"
+	"strake/internal/partition"
 	"strake/internal/tools/importer/source"
 )
 
@@ -114,10 +115,10 @@ func (b *blobCopy) readsBack(ctx context.Context, s *state) (bool, error) {
 		_, err := io.Copy(io.Discard, c)
 		return err
 	})
-	if err != nil {
-		return false, fmt.Errorf("reading it back: %w", err)
+	if is[*partition.Refusal](err) || ctx.Err() != nil {
+		return false, fmt.Errorf("reading it back: %w", cmp.Or(err, ctx.Err()))
 	}
-	return sum == s.from.Sum, nil
+	return err == nil && sum == s.from.Sum, nil // Its bytes may be lost, and copying it again does no harm if they are not.
 }
 
 func (b *blobCopy) storedRanges(ctx context.Context, s *state) (ranges []blob.Range, _ error) {

@@ -10,10 +10,11 @@
 //     is told to Overwrite, it undoes no other change of a client's either. Owners see to that, by a catalog.ImportClaim.
 //  4. A blob has its provenance only if all of its content came from the one state of the original that this names.
 //  5. It changes the source only by moving messages, each of which is stored here before it is deleted there.
-//  6. A collection's import finishes only if no other pass has written to it since the check began to compare it.
+//  6. A collection's import finishes only if no other pass has written to it since the check began to compare it, and the cluster has lost nothing.
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,7 @@ type Config struct {
 	Source   *source.Account
 	Executor partition.Executor
 	Streams  *client.Client // To read blobs back.
+	Leader   rpc.Caller     // To ask for lost extents.
 	Account  string
 	Prefix   Prefix
 
@@ -110,6 +112,7 @@ type Pass struct {
 	memory             *semaphore.Weighted
 	giveUp             context.CancelCauseFunc
 	amending           sync.Mutex
+	leastVersion       uint64 // The cluster's, when a check began.
 
 	mu      sync.Mutex
 	outages int
@@ -124,6 +127,9 @@ func (p *Pass) Run(ctx context.Context) error {
 	p.queues, p.ledger = queue.Client{Executor: p.Executor}, ledger{localTable{p.tables, p.Account, LedgerTable}}
 	p.memory, p.protections = semaphore.NewWeighted(maxMemoryBytes), &protections{executor: p.Executor}
 	p.objects.SetLimit(objectsAtOnce)
+	if err := p.noteLosses(ctx); err != nil {
+		return err
+	}
 	var collections errgroup.Group
 	collections.SetLimit(collectionsAtOnce)
 	id := rand.Uint64()
@@ -138,7 +144,13 @@ func (p *Pass) Run(ctx context.Context) error {
 
 // Finish records that all which the pass has covered is now the clients', so that no other pass touches it, not even one that is under way.
 func (p *Pass) Finish(ctx context.Context) error {
+	if err := p.checkHasBytes(ctx); err != nil {
+		return err
+	}
 	for _, c := range p.covered {
+		if err := p.checkNoLoss(ctx); err != nil {
+			return err
+		}
 		// After any other obstacle, no pass can write to the collection.
 		if err := c.service.finishCheck(ctx, c); err == errDisturbed || err != nil && !is[obstacle](err) {
 			return fmt.Errorf("%s: %w", c, err)
@@ -150,7 +162,7 @@ func (p *Pass) Finish(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return cmp.Or(p.checkNoLoss(ctx), p.checkHasBytes(ctx))
 }
 
 func (p *Pass) tell(e Event) {
