@@ -175,15 +175,21 @@ func (k *keeper) sync(ctx context.Context) error {
 	case k.link.Seeding:
 		err = errors.Join(err, k.seed(ctx, &progress))
 	case err == nil && proposed != 0 && k.synced.hasEvents == k.hasEvents() && progress.yieldsTo(proposed, present):
-		if k.RaiseDateBound != nil && k.known.Format() >= format.V10 {
-			err = k.RaiseDateBound(ctx, proposed)
-		}
-		if err == nil {
+		if err = k.bound(ctx, proposed); err == nil {
 			progress.LastSync = proposed
 		}
+	default: // It may have been published before the cluster had a date bound.
+		err = errors.Join(err, k.bound(ctx, progress.LastSync))
 	}
 	progress.Term = k.inForce.Term
 	return errors.Join(err, eventsErr, progress.write(ctx, k.Executor, k.name))
+}
+
+func (k *keeper) bound(ctx context.Context, lastSync base.Ticks) error {
+	if lastSync == 0 || k.RaiseDateBound == nil || k.known.Format() < format.V10 {
+		return nil
+	}
+	return k.RaiseDateBound(ctx, lastSync)
 }
 
 func (k *keeper) sendAccount(ctx context.Context) error {

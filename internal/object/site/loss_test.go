@@ -3,9 +3,11 @@ package site
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"testing"
 	"testing/synctest"
 
+	"strake/internal/base"
 	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/object/replication"
@@ -178,3 +180,23 @@ func TestAResumedFailoverComparesTheFormats(t *testing.T) {
 		return struck
 	})
 }
+
+func TestALastSyncTimeFromBeforeTheUpgradeGetsItsBoundWhileTheLinkIsDown(t *testing.T) {
+	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+		const published base.Ticks = 12345
+		must.Succeed(w, Progress{Term: w.link(0).Site.Term, LastSync: published}.write(ctx, w.rows[0], acme))
+		k, bound := w.keeper(0), base.Ticks(0)
+		k.Courier.clients[""].Transport = unreachable{}
+		k.RaiseDateBound = func(_ context.Context, at base.Ticks) error {
+			bound = max(bound, at)
+			return nil
+		}
+		if err := k.step(ctx); err == nil || bound != published {
+			w.Errorf("the bound is %d, after %v", bound, err)
+		}
+	})
+}
+
+type unreachable struct{}
+
+func (unreachable) RoundTrip(*http.Request) (*http.Response, error) { return nil, errInterrupted }
