@@ -19,4 +19,4 @@ Taking whichever directory exists was ruled out, since an emptied or unmounted d
 
 ## What it cost
 
-One more flag.
+One more flag. It does not look in `data/state`, where a node with a read-only folder keeps its state, since a new node must start though its data disk hangs. The manual has the operator move that.

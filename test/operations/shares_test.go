@@ -9,6 +9,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/local"
 	"strake/internal/node"
+	"strake/internal/rpc"
 	"strake/internal/stream/keyring"
 	"strake/test/cluster"
 	"strake/test/must"
@@ -50,7 +51,15 @@ func TestAnyMajorityOfTheCoordinatorsHasTheMasterKeyAndNoFolderDoes(t *testing.T
 		must.Succeed(t, os.RemoveAll(filepath.Join(c.Dir, id)))
 	}
 	majority := coordinators[2:]
-	c.StartNodes(append(c.IDs(admin.Extent), coordinators[4])...)
+	survivors := append(c.IDs(admin.Extent), coordinators[4])
+	c.StartNodes(survivors...)
+	for _, id := range survivors { // A replacement is refused until nodes answer.
+		n, _ := c.Node(id)
+		c.Await(id+" to answer", func() error {
+			_, err := admin.AskHealth.Call(t.Context(), c.Admin.Endpoint.Peer(n.Addr), rpc.None{})
+			return err
+		})
+	}
 	for _, id := range majority[:2] {
 		c.JSON(nil, "coordinator", "replace", id, "--host", "127.0.0.1")
 		c.Reload()
