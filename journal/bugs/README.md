@@ -628,6 +628,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | fixed |
 | [state-dir-hides-data](state-dir-hides-data.md) | After an upgrade, a node with a `state_dir` did not find its data. No release had this. | fixed |
 | [chart-roll-takes-majority](chart-roll-takes-majority.md) | An upgrade of the chart stopped a second coordinator of three. | fixed |
+| [chart-config-breaks-old-pods](chart-config-breaks-old-pods.md) | After an upgrade of the chart, an old pod could not restart its container. | fixed |
 | [chart-racks-named-by-number](chart-racks-named-by-number.md) | The chart refused racks that are named as Azure's zones. | fixed |
 | [state-of-format-9](state-of-format-9.md) | Changes after 0.9.0 took format 9 for unreleased. | fixed |
 

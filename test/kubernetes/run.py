@@ -129,9 +129,11 @@ clients = Clients()
 step(f"changing the configuration, and evicting each storage pod, while DNS lags by {DNS_LAG} s")
 world.dns_lag, old = DNS_LAG, world.running("strake-coordinator")
 VALUES["coordinators"] = {"resources": {"requests": {"cpu": "2"}}}
+VALUES.setdefault("storage", {})["trustedProxies"] = ["192.0.2.1/32"]
 helm("--wait", "--wait-for-jobs")
 time.sleep(5)
 assert not any(pod.deleted.is_set() for pod in old), "the upgrade has stopped a coordinator"
+assert all(pod.project() and b"192.0.2.1" not in pod.files["config"]["storage.toml"] for pod in world.running("strake-r")), "an old pod has the new configuration"
 for pod in old:
     run("kubectl", "delete", "pod", pod.name)
     strake("status", "--wait", "2m")
@@ -142,6 +144,7 @@ for pod in world.running("strake-r"):
 until("end of the evictions", lambda: pod.deleted.is_set() and len(world.ready_addresses) == 5 and pod.address not in world.ready_addresses)
 strake("status", "--wait", "2m")
 clients.check()
+assert all(b"192.0.2.1" in pod.files["config"]["storage.toml"] for pod in world.running("strake-r")), "a new pod has the old configuration"
 world.dns_lag = 0
 
 step("renewing the certificates and replacing the master key")

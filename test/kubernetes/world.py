@@ -147,6 +147,7 @@ class World:
 class Pod:
     def __init__(self, world, described):
         self.world, self.spec, self.name, self.uid = world, described["spec"], described["metadata"]["name"], described["metadata"]["uid"]
+        self.annotations = described["metadata"].get("annotations", {})
         number = next(world.numbers)
         self.net, self.address = f"net{number}", f"10.67.{1 + number // 200}.{1 + number % 200}"
         self.root, self.log = f"{world.work}/pods/{self.net}", f"{world.work}/{self.name}.log"
@@ -162,6 +163,9 @@ class Pod:
         files = {}
         for source in volume["projected"]["sources"]:
             (kind, reference), = source.items()
+            if kind == "downwardAPI":
+                files.update({item["path"]: self.annotations[item["fieldRef"]["fieldPath"].split("'")[1]].encode() for item in reference["items"]})
+                continue
             found = self.world.api("GET", f"{kind.lower()}s/{reference['name']}")
             if found["code"] == 404:
                 return False

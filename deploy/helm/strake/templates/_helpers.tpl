@@ -49,6 +49,7 @@ volumeMounts:
 {{/*
 The volume of the configuration. The argument is a list of the root and the component's name.
 Of two files with one name Kubernetes keeps the later, so a Secret that Strake has not made gives only the files that are named here.
+A node's own file comes from its pod's annotation. The ConfigMap changes under a running pod, whose image and Secrets do not.
 */}}
 {{- define "strake.config" -}}
 {{- $root := first . -}}
@@ -57,6 +58,9 @@ projected:
   defaultMode: 288  # Its owner and its group may read it.
   sources:
     - configMap: {name: {{ quote $root.Release.Name }}}
+    {{- if ne (last .) "operator" }}
+    - downwardAPI: {items: [{path: {{ last . }}.toml, fieldRef: {fieldPath: "metadata.annotations['strake/configuration']"}}]}
+    {{- end }}
     - secret: {name: {{ $root.Release.Name }}-nodes}
     {{- if eq (last .) "coordinator" }}
     - secret: {name: {{ $root.Release.Name }}-coordinators}

@@ -17,7 +17,7 @@ spec:
     metadata:
       labels: {{ include "strake.component" (list . "coordinator") | nindent 8 }}
       annotations:
-        strake/configuration: {{ include "strake.toml" (list . "coordinator") | sha256sum | quote }}
+        strake/configuration: {{ include "strake.toml" (list . "coordinator") | quote }}
     spec: {{ include "strake.pod" . | nindent 6 }}
       nodeSelector: {{ toJson .Values.coordinators.nodeSelector }}
       tolerations: {{ toJson .Values.coordinators.tolerations }}

@@ -20,7 +20,7 @@ spec:
         strake/set: {{ quote .name }}
         strake/rack: {{ quote $rack }}
       annotations:
-        strake/configuration: {{ include "strake.toml" (list $ "storage") | sha256sum | quote }}
+        strake/configuration: {{ include "strake.toml" (list $ "storage") | quote }}
     spec: {{ include "strake.pod" $ | nindent 6 }}
       nodeSelector: {{ .nodeSelector | default dict | toJson }}
       tolerations: {{ toJson $.Values.storage.tolerations }}
