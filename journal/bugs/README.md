@@ -251,6 +251,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | --- | --- | --- |
 | [refused-append](refused-append.md) | A Data Lake append replaced bytes that had been acknowledged, even if it was refused. | fixed |
 | [half-rename](half-rename.md) | A directory's rename answered 201 with most of its files unmoved. | fixed |
+| [cpp-sdk-hangs](cpp-sdk-hangs.md) | Microsoft's SDK for C++ hangs on a long rename or delete, and then sends it again. | open |
 | [rename-race](rename-race.md) | A rename did not exclude other requests, and a name could become both a file and a directory. | fixed |
 | [empty-segment](empty-segment.md) | A Data Lake path with two slashes in a row was created, and its directory did not list it. | fixed |
 | [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
