@@ -200,7 +200,8 @@ for pod in (old := world.running("strake-coordinator")):
     pod.process.kill()
     pod.process.wait()
 empty_volumes("data-strake-coordinator-*")
-run("kubectl", "delete", "pod", *[pod.name for pod in old])
+run("kubectl", "delete", "pod", "--wait=false", *[pod.name for pod in old])  # It could take their successors for them, and wait for ever.
+until("the end of the old coordinators", lambda: all(pod.deleted.is_set() for pod in old))
 until("new coordinators", lambda: sum(pod.process is not None for pod in world.running("strake-coordinator")) == 5)
 until("their names", lambda: all(pod.address in world.names.values() for pod in world.running("strake-coordinator")))
 strake("coordinator", "rebuild")
