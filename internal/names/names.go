@@ -55,41 +55,13 @@ func IsUnknown(err error) bool {
 	return ok && failure.IsNotFound
 }
 
-func (r *Resolver) initLocked() {
-	if r.pending == nil {
-		r.known, r.pending = map[string][]string{}, map[string]*lookup{}
-	}
-}
-
-// Answers returns each name's last answer, in order, for the next process to Recall.
-func (r *Resolver) Answers() map[string][]string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	answers := map[string][]string{}
-	for host, addresses := range r.known {
-		answers[host] = slices.Sorted(slices.Values(addresses))
-	}
-	return answers
-}
-
-// Recall takes an earlier process's Answers for the names that have none yet.
-func (r *Resolver) Recall(answers map[string][]string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.initLocked()
-	for host, addresses := range answers {
-		isNumeric := !slices.ContainsFunc(addresses, func(ip string) bool { return net.ParseIP(ip) == nil })
-		if isNumeric && len(r.known[host]) == 0 && len(r.known) < maxNames {
-			r.known[host] = addresses
-		}
-	}
-}
-
 // ask returns the last answer, if there has been one, and a question that is under way.
 func (r *Resolver) ask(host string) ([]string, *lookup) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.initLocked()
+	if r.pending == nil {
+		r.known, r.pending = map[string][]string{}, map[string]*lookup{}
+	}
 	if r.pending[host] == nil {
 		r.pending[host] = &lookup{done: make(chan struct{})}
 		go r.answer(host, r.pending[host])

@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,9 +32,6 @@ func addNames(p *process) {
 			return rpc.None{}, nil
 		})
 	}
-	if names.IsName(p.self.Addr) || slices.ContainsFunc(p.membership.Current().Addrs(), names.IsName) {
-		p.parts = append(p.parts, part{name: "addresses", run: infallible(keepAddresses(names.System, filepath.Join(p.config.stateDir(), addressesFile), p.log))})
-	}
 	if !names.IsName(p.self.Addr) {
 		return
 	}
@@ -45,7 +40,7 @@ func addNames(p *process) {
 		for !isReached(ctx, p) && wait.Sleep(ctx, callBackPause) == nil {
 		}
 		reached.Store(true)
-		learnNames(ctx, p)
+		learnNames(ctx, p.leader)
 	}
 	reason := fmt.Sprintf("the coordinators cannot reach it as %s: DNS may lack that name, or give an old address", p.config.Network.Host)
 	p.parts = append(p.parts, part{"names", infallible(run), waitingUntil(reached.Load, reason)})
@@ -67,13 +62,10 @@ func isReached(ctx context.Context, p *process) bool {
 	return int(reached.Load()) >= membership.Quorum()
 }
 
-// learnNames resolves those of all coordinators and extent nodes ahead of need, since a failover may have to dial any of them.
-func learnNames(ctx context.Context, p *process) {
+// learnNames resolves those of all extent nodes ahead of need, since a failover may have to dial any of them.
+func learnNames(ctx context.Context, leader rpc.Caller) {
 	for turn := 0; wait.Sleep(ctx, retry.Backoff{First: time.Second, Limit: time.Minute}.Pause(turn)) == nil; turn++ {
-		list, _ := stream.FetchNodeList.CallWithin(ctx, 2*callBackTimeout, p.leader, rpc.None{}) // The next turn asks again.
-		for _, addr := range p.membership.Current().Addrs() {
-			_ = names.System.Learn(ctx, addr) // Likewise.
-		}
+		list, _ := stream.FetchNodeList.CallWithin(ctx, 2*callBackTimeout, leader, rpc.None{}) // The next turn asks again.
 		for _, n := range list.Nodes {
 			_ = names.System.Learn(ctx, n.Addr) // Likewise.
 		}

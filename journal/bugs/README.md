@@ -85,7 +85,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [sick-leader](sick-leader.md) | A leader that lost jumbo frames, or had a slow disk, kept the lead. | fixed |
 | [etcd-exit](etcd-exit.md) | A coordinator's process ended if etcd could not make a file, or met a damaged page. | fixed |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
-| [restart-needs-dns](restart-needs-dns.md) | A node that restarted while DNS was down could not rejoin. | fixed |
+| [restart-needs-dns](restart-needs-dns.md) | A node that restarted while DNS was down could not rejoin. | open |
 | [moved-log](moved-log.md) | After a recovery, a forced seal emptied a log that had whole copies on other nodes. | fixed |
 | [no-leader](no-leader.md) | With no leader, the collector ended a range's last blob extent, and spares were missing, stale or all on one dead node. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [patient-leader](patient-leader.md) | After several changes of leader, a slow one kept the lead, and a split took over 10 s. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |

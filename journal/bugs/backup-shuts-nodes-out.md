@@ -22,4 +22,4 @@ Wider modes would have shown an unencrypted backup to others. Refusing root woul
 
 ## Cost
 
-None. A user other than root or the owner, or a file system that refuses root a change of owner, still leaves the nodes out, and the command says only that it works alone.
+None. A place that belongs to root and is shared through its group, a user other than root or the owner, or a file system that refuses root a change of owner, still leaves the nodes out, and the command says only that it works alone.

@@ -8,16 +8,16 @@ An independent test listed four hosts by names, took DNS away, and restarted a s
 
 Nodes remembered each other's addresses only in memory.
 
-## Fix
+## A fix that was undone
 
-A node stores the last answer for each name in `addresses.json`, and starts from that. An address that is out of date does no harm, since DNS is asked at each dial, and calls name the node that they are for. The node now also looks up every coordinator ahead of need.
+Each node stored the last answer for each name in a file, and started from that. A storage node then rejoined with DNS down, and so did a whole cluster, in one run each.
 
-The addresses could have gone into `known.json`. But its checksum would make an earlier release refuse the file or drop them, and a cache should not be rewritten together with the record of a node's disks.
+It rested on the belief that an old address does no harm, since calls name the node that they are for. An independent test then had hosts swap their addresses during a full stop, with DNS right. Each node dialled the stored address, reached another node, and kept that connection. No coordinator led after 90 s, in 3 runs of 3 without TLS, and in 2 of 2 with one certificate for all nodes, as the chart has. That is worse than the bug, so the fix was taken out.
+
+## Left
+
+Using the stored addresses only once DNS has failed would narrow that, and not close it: pods that all restart may well swap addresses while the cluster's DNS is still starting. A connection must first be dropped when it turns out to lead to the wrong node, on the coordinators' own port too. By reading, running nodes that remember addresses have the same weakness.
 
 ## Tests
 
-`TestARestartedNodeDialsTheAddressesThatItLastKnew`.
-
-## Cost
-
-One small write within 5 s of each change of an address. A node that has never run, or that has moved, still needs DNS, and so do the commands.
+The script `restart-needs-dns.py` is marked as expected to fail.

@@ -31,6 +31,7 @@ var Scripts = []Script{
 	{Path: "capacity/one-hard-disk-slows-repair.py", Long: true},
 	{Path: "capacity/repair-insists-on-hard-disks.py", Long: true},
 	{Path: "capacity/repair-stops-all-moves.py", Long: true},
+	{Path: "capacity/restart-needs-dns.py", Long: true},
 	{Path: "capacity/rewrite-wants-four-copies.py", Long: true},
 	{Path: "capacity/row-deletes-wedge-full-cluster.py", Long: true},
 	{Path: "capacity/rows-delay-blob-collection.py", Long: true},
