@@ -262,6 +262,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [verdicts](verdicts.md) | Every promise, and whether it was kept when last checked. |
 | [verdicts-at-format-8](verdicts-at-format-8.md) | An independent verdict on each of 239 promises at format 8, with its evidence. |
 | [checks-at-format-9](checks-at-format-9.md) | Independent runs with encryption, hard disks and stolen processors, and the two gaps of over 10 s that they showed. |
+| [checks-at-format-10](checks-at-format-10.md) | Independent checks of the upgrade from 0.9.0 and of the fixes since, with their finds, failed runs and leads. |
 | [promises-at-format-9](promises-at-format-9.md) | The promises that are new, stronger or weaker in 0.9.0, as an independent reader found them. |
 | [earlier-check](earlier-check.md) | An earlier independent check of the promises, with runs on real machines. |
 | [mutation-results](mutation-results.md) | Which checks noticed each mutation. |

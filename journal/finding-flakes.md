@@ -76,3 +76,18 @@ But with those runs added, two more margins stood out. Both had been hidden by t
 
 A later whole run failed `TestRandomFaults` with no violation: "the runs had no markers found without encryption". That count shows that the search for plaintext can find some. Among the eight seeds of the race build only seed 4 gives it, and the search looked for the last nine writes, not all of which leave a marker.
 Seven runs of that seed found 3 to 19 markers. The search now looks for the last 65 writes, and 57 runs found 69 to 122. Every encrypted run is searched for the same markers as before, and for 56 more. A second reader found it at least as strict.
+
+## The failure that followed
+
+The next whole run failed `TestOnlyALossAfterAnUpgradeHasBegunClosesTheAccounts`. It had two causes: it [forbade empty replicas](checks-at-format-10.md#second-readings-of-changed-tests), and a renewal [took a slow node for a dead one](bugs/renewal-passes-slow-node.md).
+With an interrupted creation forced wherever most coordinators are wiped, 45 other tests of rebuilds, recoveries and replacements passed.
+
+| what was run | result |
+| --- | --- |
+| a whole run beside other work, at a load average of up to 180 | 3,200 passed and two failed. One met a new notice every time, and is mended. |
+| the other, `TestARenameIsFinishedAfterItsFrontendIsKilled` against nodes with the race detector | It had moved 1,811 files of 2,000 when its 90 s were up. Plain builds take 22 to 27 s, before the fixes and after. It was not changed. |
+| 92 new tests, twelve times each | None failed. |
+| `TestGoingBackAfterAForcedRecovery`, as 32 clusters on six cores and one disk | Five failed with nodes that did not answer, and the rest were stopped after 280 s. That overload shows nothing. |
+
+The tests of memory peaked at 243 MiB of 256, and at 120 of 128 twice. The first was 243 in an earlier run too, since the collector lets the heap grow to its limit of 212 MiB and the program's own pages are the rest.
+So that margin is the design's, and is not chance. The spread at 128 MiB, where earlier runs had 115 and 116, has not been measured.

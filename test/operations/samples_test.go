@@ -33,7 +33,7 @@ func TestSamplesOfEveryFormatCanBeRead(t *testing.T) {
 	if *writeSample {
 		makeSample(t, path(format.Newest), rounds)
 	}
-	for _, version := range []format.Version{2, 6, 7, 8, 9} {
+	for _, version := range []format.Version{2, 6, 7, 8, 9, 10} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			t.Parallel()
 			sample := must.Get(zip.OpenReader(path(version)))
