@@ -32,7 +32,7 @@ func (c *Client) Propose(ctx context.Context, p account.Proposal) (account.Decis
 	return d, err
 }
 
-// LeastVersion is the leader's, and rises with each loss from now on. It may fail with ErrOldLeader.
+// LeastVersion is the leader's, and from now on rises with each loss that closes the accounts. It may fail with ErrOldLeader.
 func (c *Client) LeastVersion(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()

@@ -18,9 +18,11 @@ The report is read from the rows, which now say whether an account was last kept
 
 The first fix marked only the kept accounts, because a leader of 0.9.0 renews without any mark. An independent test then showed that such a leader also confirms accounts with no mark after a rebuild that loses nothing, which was reported as a renewal, in 3 runs of 3. An unmarked confirmation now counts as a renewal only if the decision renews every account.
 
+A forced seal of blobs' bytes has since come to raise the least version too, without closing any account. Another independent test showed that the command of 0.9.0 took that rise for a loss, and reported a renewal, in 2 runs of 2. The leader now answers that question with the last loss that may have taken rows back.
+
 ## Tests
 
-`TestAnUnansweredQuestionIsNotTakenForALoss`, `TestTheOutcomeIsWhatWasDoneToTheAccounts` and `TestAConfirmationWithNoMarkIsARenewalOnlyIfNothingElseCouldHaveMadeIt`.
+`TestAnUnansweredQuestionIsNotTakenForALoss`, `TestTheOutcomeIsWhatWasDoneToTheAccounts`, `TestOnlyALossThatClosesTheAccountsChangesTheLeadersAnswer` and `TestAConfirmationWithNoMarkIsARenewalOnlyIfNothingElseCouldHaveMadeIt`.
 
 ## Cost
 

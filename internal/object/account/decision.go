@@ -21,7 +21,8 @@ const decisionRecord coordinator.Record[Decision] = "accounts/decision"
 
 const reopenPause = 200 * time.Millisecond
 
-// Decide records the choice for the latest loss, in place of an earlier one. With AsBefore it records nothing. It can be repeated.
+// Decide records the choice for the latest loss, in place of an earlier one. It can be repeated.
+// With AsBefore it records nothing, and answers with the least version of the last loss that may have taken rows back.
 var Decide = rpc.Procedure[Choice, Decision]{ID: 0x0622, Name: "accounts.decide"}
 
 // Propose is Decide for a command that may have been paused since it learnt of its loss. It answers with what holds for the latest one.
@@ -177,7 +178,13 @@ func (r *Reopener) tell(context.Context, rpc.None) (Decision, error) {
 }
 
 func (r *Reopener) decide(ctx context.Context, choice Choice) (Decision, error) {
-	return r.propose(ctx, Proposal{Choice: choice, LeastVersion: math.MaxUint64, Replaces: true})
+	d, err := r.propose(ctx, Proposal{Choice: choice, LeastVersion: math.MaxUint64, Replaces: true})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if choice == AsBefore && r.decision.Spans(d.LeastVersion) { // The command of 0.9.0 takes any rise for a loss that has closed the accounts.
+		d = Decision{r.decision.Since, r.decision.Since, AsBefore}
+	}
+	return d, err
 }
 
 func (r *Reopener) propose(ctx context.Context, p Proposal) (Decision, error) {
