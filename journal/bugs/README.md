@@ -568,6 +568,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [sync-time-after-loss](sync-time-after-loss.md) | After a loss and a step back of the calendar, writes were dated before the Last Sync Time. | fixed |
 | [rebuild-misdates-writes](rebuild-misdates-writes.md) | A rebuild that lost nothing made other accounts date their writes by the date bound. No release had this. | fixed |
 | [finalize-leaves-no-date-bound](finalize-leaves-no-date-bound.md) | A Last Sync Time from before finalize got no date bound while its link was down. No release had this. | fixed |
+| [old-seal-passes-failover](old-seal-passes-failover.md) | A failover goes to a secondary whose bytes a leader of 0.9.0 has given up. | open |
 | [date-bound-lost](date-bound-lost.md) | That can still happen once every storage disk of the primary is lost. | open |
 
 ## Maintenance, the status and the dashboard

@@ -12,6 +12,7 @@ import (
 	"strake/internal/object/site"
 	"strake/internal/partition"
 	"strake/test/harness"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -111,4 +112,30 @@ func (p *pair) awaitDiverged(c *harness.Cluster) {
 func stop(l *replication.Link) error {
 	l.Site = l.Site.Then(partition.Frozen)
 	return nil
+}
+
+// A leader of 0.9.0 raises no least version for a forced seal of bytes. The test leaves the link as that does, with no sign of the loss.
+func TestNoFailoverGoesToBytesThatAnEarlierReleaseHasGivenUp(t *testing.T) {
+	withPair(t, func(p *pair) {
+		ctx := p.Context()
+		p.link()
+		must.Succeed(p, p.put(own(p.primary), "a", scan))
+		p.awaitSync()
+		p.secondary.LoseBlobBytes()
+		p.secondary.ForceSeals()
+		must.Get(p.To.Accounts.ChangeLinkAt(ctx, p.Account, func(least uint64, l *replication.Link) error {
+			l.LeastVersion = least
+			return nil
+		}))
+		p.secondary.AwaitHealthy()
+		p.awaitSync()
+
+		var symptom error
+		if err := p.FailOver(ctx); err != nil {
+			p.Log(err)
+		} else if _, err := p.get(own(p.secondary), "a"); err != nil {
+			symptom = fmt.Errorf("the failover succeeded, and a blob gets %d at the new primary", statusOf(err))
+		}
+		known.Bug(p, "old-seal-passes-failover", symptom)
+	})
 }
