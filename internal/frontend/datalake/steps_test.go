@@ -2,6 +2,7 @@ package datalake
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"strake/internal/limits"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -170,6 +172,22 @@ func TestAWriteInStepsOutlastsWhatItDoesNotUndo(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARefusedRenameDoesNotStopACopyInSteps(t *testing.T) {
+	inStepsWorld(t, func(w *world) {
+		write := longWrites["a copy"]
+		a := w.sendSlowly(write, time.Second, write.step, limits.LastEffect, func() { w.expect(http.StatusNotFound, "PUT other?mode=legacy", "", from("target")...) })
+		var symptom error
+		if a.status == http.StatusServiceUnavailable {
+			symptom = errors.New("the copy got 503")
+			a = w.send("PUT target", "", w.copyOf("source")...)
+		}
+		if !a.succeeded() {
+			w.Errorf("it got %d %s", a.status, a.body)
+		}
+		known.Bug(w, "refused-rename-stops-copy", symptom)
+	})
 }
 
 func TestARenameInStepsBringsNoDirectoryBack(t *testing.T) {
