@@ -449,6 +449,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [linked-restore-refused](linked-restore-refused.md) | A large blob could not be restored into a linked account. | fixed |
 | [backup-skips-name](backup-skips-name.md) | A backup lacked a container that was live or soft-deleted at every instant. | fixed |
 | [backup-shuts-nodes-out](backup-shuts-nodes-out.md) | One backup by root shut the nodes' user out of the place. | fixed |
+| [root-shuts-group-place](root-shuts-group-place.md) | A backup by root shuts the nodes out of a place that they reach through its group. | open |
 | [deleted-containers-misordered](deleted-containers-misordered.md) | A restore still changed the order of the soft-deleted containers of one name. | fixed |
 | [link-dooms-restore](link-dooms-restore.md) | A whole restore could never end once an account with only queues had been linked. | fixed |
 | [long-manifest-unreadable](long-manifest-unreadable.md) | A manifest with a list of over 4,194,304 items was written, and could not be read. | fixed |

@@ -4,6 +4,7 @@ package place
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -39,4 +41,16 @@ func TestALinkInAPlaceGetsItsOwnerNothingElsewhere(t *testing.T) {
 			t.Errorf("%s belongs to %d", name, owner.Uid)
 		}
 	}
+}
+
+func TestWhatRootPutsInAPlaceOfAGroupCanBeReadByThat(t *testing.T) {
+	const group, groupMayRead = 991, 0o040
+	dir := t.TempDir()
+	must.Succeed(t, errors.Join(os.Chown(dir, 0, group), os.Chmod(dir, 0o770|fs.ModeSetgid)))
+	must.Succeed(t, must.Get(Open(Address{Location: dir})).Put(t.Context(), "a", strings.NewReader("bytes")))
+	var symptom error
+	if info := must.Get(os.Stat(filepath.Join(dir, "a"))); info.Sys().(*syscall.Stat_t).Gid != group || info.Mode()&groupMayRead == 0 {
+		symptom = fmt.Errorf("the place's group cannot read the file, whose mode is %s", info.Mode())
+	}
+	known.Bug(t, "root-shuts-group-place", symptom)
 }
