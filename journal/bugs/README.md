@@ -308,6 +308,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [unsubscribe-keeps-backlog](unsubscribe-keeps-backlog.md) | A new subscription got the events of a removed one. | fixed |
 | [feed-off-false-refusal](feed-off-false-refusal.md) | A delete was refused because of a feed that was off. | fixed |
 | [feed-keep-strands-reader](feed-keep-strands-reader.md) | A reader that had read the whole change feed got no later change. | fixed |
+| [feed-reader-stranded](feed-reader-stranded.md) | A reader that stays away for longer than the feed is kept gets nothing, and no error. | open |
 | [feed-misses-history](feed-misses-history.md) | Snapshots were deleted and undeleted with no record in the change feed. | fixed |
 | [finished-rename-events](finished-rename-events.md) | The events of a rename that was finished later called it a copy and a delete. | fixed |
 | [feed-repeats-change](feed-repeats-change.md) | The change feed had a change twice after a failure of over an hour, or after a restore. | fixed |

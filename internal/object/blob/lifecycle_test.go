@@ -1,10 +1,12 @@
 package blob
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"strake/internal/object/access"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -61,4 +63,29 @@ func TestARuleCoolsWhatItMayNotDelete(t *testing.T) {
 			t.Errorf("with %s the tier is %q, and %d are deleted: %v", name, tier, deleted, err)
 		}
 	}
+}
+
+// Python's reader passes over the feed's files until it meets the one in its token, and goes on from there.
+func TestAReaderThatHasFallenBehindTheFeedGoesOn(t *testing.T) {
+	const token = "log/1"
+	f := newFixture(t)
+	f.ref.Container.Name = FeedContainer
+	f.ok(f.ref.Container.Create(t.Context(), nil, access.Private))
+	for _, name := range []string{token, "log/2", "log/3"} {
+		f.store.Advance(keep)
+		f.ref.Name = name
+		f.write(name)
+	}
+	_, _, err := f.ref.Container.Sweep(t.Context(), Rule{BlobAge: keep}, nil)
+	f.ok(nil, err)
+	var listed []string
+	f.ok(f.ref.Container.List(t.Context(), &Listing{Limit: sweepBatch}, func(e *Entry) { listed = append(listed, string(e.Name)) }))
+	if !slices.Contains(listed, "log/3") {
+		t.Fatalf("the feed has only %q", listed)
+	}
+	var symptom error
+	if !slices.Contains(listed, token) {
+		symptom = fmt.Errorf("a reader that looks for %s passes over all of %q, with no error", token, listed)
+	}
+	known.Bug(t, "feed-reader-stranded", symptom)
 }
