@@ -40,7 +40,7 @@ func importCommand() *cobra.Command {
 		if err := runPass(cmd, "copy", first); err != nil || !final {
 			return cmp.Or(err, skippedIn(first))
 		}
-		return finishImport(cmd, &importer.Pass{Config: config, Verify: true})
+		return finishImport(cmd, &importer.Pass{Config: config, Verify: true, Follows: first})
 	})
 	cmd.Long = cmd.Short + `.
 

@@ -572,6 +572,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [rebuild-misdates-writes](rebuild-misdates-writes.md) | A rebuild that lost nothing made other accounts date their writes by the date bound. No release had this. | fixed |
 | [finalize-leaves-no-date-bound](finalize-leaves-no-date-bound.md) | A Last Sync Time from before finalize got no date bound while its link was down. No release had this. | fixed |
 | [old-seal-passes-failover](old-seal-passes-failover.md) | A failover goes to a secondary whose bytes a leader of 0.9.0 has given up. | open |
+| [new-leader-passes-audit](new-leader-passes-audit.md) | A failover went to a site with lost extents just after its leader had changed. | fixed |
 | [date-bound-lost](date-bound-lost.md) | That can still happen once every storage disk of the primary is lost. | open |
 
 ## Maintenance, the status and the dashboard

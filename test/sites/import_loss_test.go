@@ -34,12 +34,18 @@ func TestAnImportDoesNotFinishAcrossALoss(t *testing.T) {
 					}
 					return pass
 				}
-				must.Succeed(p, (&importer.Pass{Config: config}).Run(ctx))
+				first := &importer.Pass{Config: config}
+				must.Succeed(p, first.Run(ctx))
 				passed := check(0)
 				losses[name](to)()
 				p.expectError(passed.Finish(ctx), "keep the source")
 
 				check(1)
+				if name == "a forced seal of bytes" {
+					following := &importer.Pass{Config: config, Verify: true, Follows: first}
+					must.Succeed(p, following.Run(ctx))
+					p.expectError(following.Finish(ctx), "messages that were moved")
+				}
 				must.Succeed(p, check(0).Finish(ctx))
 				p.expectBlob(to.Clients(), "a", scan)
 			})

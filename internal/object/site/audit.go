@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"strake/internal/object/access"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -23,9 +25,14 @@ var ErrBytesLost = errors.New("lie in an extent that has no copy within reach, o
 // LostExtents are those of a cluster that have no copy within reach, or whose seals wait.
 type LostExtents map[stream.ExtentID]bool
 
-// AskLostExtents costs one cheap call while there are none.
+// AskLostExtents costs one cheap call while there are none. It waits for a new leader to hear from the nodes, or to miss them.
 func AskLostExtents(ctx context.Context, leader rpc.Caller) (LostExtents, error) {
 	status, err := stream.Status.Call(ctx, leader, rpc.None{})
+	for err == nil && slices.ContainsFunc(status.Nodes, func(n stream.NodeStatus) bool { return n.Presumed }) {
+		if err = wait.Sleep(ctx, pollInterval); err == nil {
+			status, err = stream.Status.Call(ctx, leader, rpc.None{})
+		}
+	}
 	if err != nil || status.Extents.Lost+status.Extents.Unsealable == 0 {
 		return nil, err
 	}

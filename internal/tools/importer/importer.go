@@ -102,6 +102,9 @@ type Pass struct {
 	Overwrite    bool // Undo what clients have changed so far.
 	Verify       bool // Also read every blob back, and require the source's queues to be empty.
 
+	// Follows is the pass that came just before a check, if any. A loss since that began may have taken messages which it moved.
+	Follows *Pass
+
 	Counts Counts
 
 	containers, tables *catalog.Catalog
@@ -112,7 +115,7 @@ type Pass struct {
 	memory             *semaphore.Weighted
 	giveUp             context.CancelCauseFunc
 	amending           sync.Mutex
-	leastVersion       uint64 // The cluster's, when a check began.
+	leastVersion       uint64 // The cluster's, when this pass began, or the one that it follows.
 
 	mu      sync.Mutex
 	outages int

@@ -15,14 +15,16 @@ import (
 
 const keepSource = "keep the source, and run this again, which leaves alone only what has finished"
 
-var errLoss = errors.New("the cluster has had a rebuild of its coordinators, a forced recovery or a forced seal since the check began; " + keepSource)
+var errLoss = errors.New("the cluster has had a rebuild of its coordinators, a forced recovery or a forced seal since this began, which may have taken messages that were moved; " + keepSource)
 
 func (p *Pass) readLeastVersion(ctx context.Context) (uint64, error) {
 	return obtain(ctx, func(ctx context.Context) (uint64, error) { return site.LeastVersion(ctx, p.Executor, p.Account) })
 }
 
 func (p *Pass) noteLosses(ctx context.Context) (err error) {
-	if p.Verify {
+	if p.Follows != nil {
+		p.leastVersion = p.Follows.leastVersion
+	} else {
 		p.leastVersion, err = p.readLeastVersion(ctx)
 	}
 	return err
