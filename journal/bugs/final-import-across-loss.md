@@ -13,7 +13,7 @@ The step that finishes an import did not look at [the record of losses](../one-r
 
 An import finishes no collection if the least version has risen since the command began, or if one of its blobs lies in a lost extent. It asks again at the end.
 Our first fix counted from the start of the check. A second test then lost messages that the first pass had moved, and the command still said that both sides agreed. It now says so once, and cannot bring them back.
-A check copies a blob again if it cannot read that back.
+A check copies a blob again if it cannot read that back. A snapshot is copied by way of its blob, so it is skipped if the source has archived that.
 
 ## Tests
 

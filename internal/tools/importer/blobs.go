@@ -309,6 +309,9 @@ func (b *blobCopy) copy(ctx context.Context, theirs *source.Blob, attributes blo
 		current.from.ETag == theirs.Properties.ETag && (current.tier == "" || attributes.Tier != "") { // No tier can be unset.
 		return b.snapshotOf(ctx, *current, theirs.Address.Snapshot, attributes.Metadata)
 	}
+	if blob.Tier(b.theirs[len(b.theirs)-1].Properties.AccessTier) == blob.Archive { // A snapshot has not read back, and the blob could not follow its copy.
+		return nil, errArchived
+	}
 	t := &transfer{pass: b.pass, ref: b.ref.Importing(), theirs: theirs, kind: types[theirs.Properties.Type], attributes: attributes}
 	old := cmp.Or(b.ours.current, new(state))
 	t.modified = old.modified
