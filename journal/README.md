@@ -252,6 +252,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [admitted-at-4ec3250f](admitted-at-4ec3250f.md) | A verdict on each fault that was admitted at that commit. |
 | [first-fix-costs](first-fix-costs.md) | What the fixes after ee19a51 cost in speed, availability and formats. |
 | [fix-costs](fix-costs.md) | What the fixes since 4ec3250f cost in speed, availability and formats. |
+| [costs-at-format-10](costs-at-format-10.md) | The main job by turns with 0.9.0, after the fixes since. |
 | [tests-that-gave-way](tests-that-gave-way.md) | The fault tests that were weaker than they seemed, and what became of each. |
 | [second-readings](second-readings.md) | The tests that changed for format 9, and whether each is as strict as it was. |
 

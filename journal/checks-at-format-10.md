@@ -14,12 +14,14 @@ All checks were made by models that had not written the code, on real processes.
 | the core | `slow-disks-stop-restore` | no | fixed |
 | the core | A file with `network.link_rate` is refused | yes | It is meant, and the changelog has the step. |
 | the fixes of blobs and rules | `expiry-strands-rename`, `long-rename-revives-directory`, `stalled-notice-stays` | other cases of mended kinds | fixed |
-| the same | `refused-rename-stops-copy` | yes, from a fix | see [the index](bugs/README.md) |
+| the same | `refused-rename-stops-copy` | yes, from a fix | open |
 | the fixes of losses and renewals | `final-import-across-loss`, `finalize-leaves-no-date-bound`, `rebuild-misdates-writes` | the last, from a fix | fixed |
-| the same | `old-seal-says-renewed`, `old-seal-passes-failover` | the first, from a fix | see the index |
+| the same | `old-seal-says-renewed`, `old-seal-passes-failover` | the first, from a fix | The first is fixed, and the second open. |
 | the fixes of keys and deployment | `rebuild-ends-rotation`, `rebuild-strands-coordinator` | yes, from a fix | fixed |
 | the same | `old-addresses-stop-cluster` | yes, from a fix | That fix was undone, so [`restart-needs-dns`](bugs/restart-needs-dns.md) is open. |
-| the same | `root-shuts-group-place`, `work-dir-forgets-state` | other cases, and a fix | see the index |
+| the same | `root-shuts-group-place`, `work-dir-forgets-state` | other cases, and a fix | The first is open. The manual's procedure now avoids the second. |
+| the last fixes | `new-leader-passes-audit`, `final-import-loses-messages`, `check-overwrites-archived-blob` | other cases, and a fix | They are fixed, and nobody independent has tried those fixes. |
+| the same | [`long-rename-enters-new-directory`](bugs/long-rename-enters-new-directory.md) | another case | open |
 
 ## What held
 
@@ -99,7 +101,8 @@ Independent readers compared the tests that had changed with their earlier forms
 - After a flush, `strake usage` once listed one of 36 tables of 300 kB.
 - With versioning, Set Blob Metadata on a page blob of 270,000 pieces once got an undocumented 409.
 - By reading, the `BlobCreated` of an imported blob has an outdated ETag, and its version ID may sort before older ones.
-- By reading, the look for lost extents before a failover may miss some in a new leader's first seconds. With losses at both sites, its advice is to discard the secondary.
+- By reading, a failover with losses at both sites advises discarding the secondary, and an import cannot finish while a version refers to a lost extent.
+- The rename of a directory that held the source of a long rename once got 500, and left both directories.
 - By reading, replacing every disk during a long outage of the secondary may lose the date bound.
 - By reading, a rotation whose first step is interrupted does not make the missing shares again, and an interrupted `coordinator found --finalize` leaves format 9.
 - Nobody has tried a rule that deletes the target of a suspended rename's merge, or held rules in a full cluster.

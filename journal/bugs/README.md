@@ -299,6 +299,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [create-only-retry-refused](create-only-retry-refused.md) | The retry of a file's rename got 403 if its signature could not replace files, though the rename had begun. | fixed |
 | [expiry-strands-rename](expiry-strands-rename.md) | A rule's deletes stopped a rename for good. | fixed |
 | [cooling-strands-rename](cooling-strands-rename.md) | A rule's change of tier stopped a rename for good. | fixed |
+| [long-rename-enters-new-directory](long-rename-enters-new-directory.md) | A long rename lands in the successor of a directory that had no mark. | open |
 
 ## Events and the change feed
 
@@ -371,6 +372,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [mistyped-secret-is-token](mistyped-secret-is-token.md) | `File:admin-token` became the admin token. | fixed |
 | [apply-drops-other-case](apply-drops-other-case.md) | `[[Accounts]]` in a declared file dropped the accounts above it. | fixed |
 | [rebuild-ends-rotation](rebuild-ends-rotation.md) | After a rebuild, no master key could be replaced, and a restarted coordinator could lack the key. No release had this. | fixed |
+| [pasted-space-misnamed](pasted-space-misnamed.md) | An error named a character that was not in the file. | fixed |
+| [key-command-with-agent](key-command-with-agent.md) | A key command that had succeeded stopped the coordinator. | fixed |
 
 ## Import, and copies from outside
 

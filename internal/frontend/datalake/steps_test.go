@@ -219,6 +219,29 @@ func TestARenameInStepsBringsNoDirectoryBack(t *testing.T) {
 	}
 }
 
+func TestARenameInStepsEntersNoSuccessorOfAnUnmarkedDirectory(t *testing.T) {
+	intoUnmarked := longWrite{func(w *world) (string, string, []string) {
+		w.commitLetters("source", manyLetters)
+		w.putBlob("job/other", "")
+		return "PUT job/target?mode=legacy", "", from("source")
+	}, renameIntoJob.step, renameIntoJob.last}
+	var symptom error
+	inStepsWorld(t, func(w *world) {
+		a := w.sendSlowly(intoUnmarked, time.Second, intoUnmarked.step, limits.LastEffect, func() {
+			w.expect(http.StatusOK, "DELETE job?recursive=true", "")
+			w.expect(http.StatusCreated, "PUT job?resource=directory", "")
+		})
+		time.Sleep(time.Minute)
+		switch left := strings.Join(w.names(""), " "); {
+		case a.succeeded() && left == "job/ job/target":
+			symptom = errors.New("the file is in the new directory")
+		case a.succeeded() || left != "job/ source":
+			w.Errorf("it got %d %s, and has left %q", a.status, a.body, left)
+		}
+	})
+	known.Bug(t, "long-rename-enters-new-directory", symptom)
+}
+
 var renameIntoJob = longWrite{func(w *world) (string, string, []string) {
 	w.commitLetters("source", manyLetters)
 	w.expect(http.StatusCreated, "PUT top/job?resource=directory", "")
