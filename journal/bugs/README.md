@@ -231,6 +231,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [leased-create-gets-500](leased-create-gets-500.md) | A Data Lake create that a lease refused got 500, and left directories. | fixed |
 | [steps-forgotten](steps-forgotten.md) | Some requests were refused for a blob of very many pieces, and an import of one timed out. | fixed |
 | [refused-rename-stops-copy](refused-rename-stops-copy.md) | A rename that gets 404 has a long copy to that name refused. | open |
+| [retention-shows-extra-day](retention-shows-extra-day.md) | A blob that had just been deleted could show one more day of retention. | fixed |
 
 ## Tables, queues and the catalog
 

@@ -3,6 +3,7 @@ package blob
 import (
 	"net/http"
 	"strconv"
+	"time"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
@@ -82,7 +83,12 @@ func setVersionID(w *rest.Response, version blob.Ticks) {
 
 // writeRetention writes the properties of something that has been soft-deleted.
 func writeRetention(x rest.XML, deleted, keptUntil, now blob.Ticks) {
-	const hoursInDay = 24
 	x.Time("DeletedTime", deleted.Time())
-	x.Int("RemainingRetentionDays", max(0, int64(keptUntil.Time().Sub(now.Time()).Hours()/hoursInDay)))
+	x.Int("RemainingRetentionDays", remainingDays(keptUntil.Time().Sub(now.Time())))
+}
+
+// remainingDays counts whole days. It leaves out the seconds by which a timer starts late, so that it cannot end early.
+func remainingDays(left time.Duration) int64 {
+	const day, lateStart = 24 * time.Hour, time.Minute
+	return max(0, int64((left-lateStart)/day))
 }
