@@ -507,6 +507,11 @@ Neither has been run. These are the eleventh run's costs, multiplied. A complete
   With 5,000 simulated nodes and 379,000 extents, the leader of 49a4516c used 1.86 cores at rest, and a standby took over in 0.77 to 0.99 s.
 - **Open files** were 2,100 at the median node and 3,700 at most. In proportion that is 12,000, within the 65,536 that we advise.
 
+## The twelfth run
+
+The reference program's nodes now stay until every generator has finished. The question for the eleventh run's layout is whether a run is then valid, and where each tenth of a second of the surge goes before anything has been changed for it. One machine has neither 200 front-ends nor owners whose tunnels fill.
+Ten machines first show whether generators that spin on all but one of their processors lose less time than those that spin on all.
+
 ## What is left
 
 - No run on 600 nodes has passed. The surge must be split within about a second, and preparing a split at a saturated owner still takes most of that.

@@ -198,6 +198,27 @@ func TestARollCallGivesAllOneAnswer(t *testing.T) {
 	}
 }
 
+func TestAStepEndsWithItsSlowestMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const load, overrun = 10 * time.Minute, time.Minute
+		calls, ends, began := newRollCalls(), make(chan time.Time), time.Now()
+		for host, works := range map[string]time.Duration{"quick": load, "slow": load + overrun} {
+			go func() {
+				calls[begun].attend(presence{Host: host})
+				calls[prepared].attend(presence{Host: host})
+				time.Sleep(works)
+				ends <- calls[finished].attend(presence{Host: host}).Start
+			}()
+		}
+		calls.hold(t.Context(), []string{"quick", "slow"}, load)
+		for range 2 {
+			if lasted := (<-ends).Sub(began); lasted != load+overrun+notice {
+				t.Errorf("a machine left after %v", lasted)
+			}
+		}
+	})
+}
+
 func TestARollCallIsForOneStepOfOneRun(t *testing.T) {
 	for p, want := range map[presence]bool{{Step: "play", Seed: 1}: true, {Step: "play", Seed: 2}: false, {Step: "fill", Seed: 1}: false} {
 		if got := p.isAt(&settings{step: "play", seed: 1}); got != want {

@@ -23,11 +23,20 @@ const (
 	dialPause = 200 * time.Millisecond
 )
 
+// progress is how far a machine has come in a step. There is a roll call for each value, in this order.
+type progress int
+
+const (
+	begun progress = iota
+	prepared
+	finished // Only a step whose machines serve each other has this one.
+)
+
 // presence is what a machine says at a roll call.
 type presence struct {
 	Host, Step string
 	Seed       uint64
-	Ready      bool    // It is at the second roll call of the step.
+	Progress   progress
 	Unfitness  float64 // Of a generator.
 }
 
@@ -79,26 +88,38 @@ func (c *rollCall) attend(p presence) roll {
 	return c.roll
 }
 
+// rollCalls are those of one step.
+type rollCalls map[progress]*rollCall
+
+func newRollCalls() rollCalls {
+	return rollCalls{begun: newRollCall(), prepared: newRollCall(), finished: newRollCall()}
+}
+
+// hold expects at each roll call those that were at the one before. The load lasts from the second to the third.
+func (c rollCalls) hold(ctx context.Context, hosts []string, load time.Duration) {
+	hosts = c[begun].hold(ctx, hosts, arrivalPatience)
+	hosts = c[prepared].hold(ctx, hosts, readyPatience)
+	c[finished].hold(ctx, hosts, load+readyPatience)
+}
+
 func (m *machine) rollCallPort() string { return strconv.Itoa(m.port + 2) }
 
-// holdRollCalls holds both of a step, on the checker's machine. Late machines are answered until ctx ends.
+// holdRollCalls holds those of a step, on the checker's machine. Late machines are answered until ctx ends.
 func (m *machine) holdRollCalls(ctx context.Context) error {
 	listener, err := net.Listen("tcp", ":"+m.rollCallPort())
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	calls := map[bool]*rollCall{false: newRollCall(), true: newRollCall()}
-	go func() {
-		calls[true].hold(ctx, calls[false].hold(ctx, allHosts(m.client.Cluster, m.hosts), arrivalPatience), readyPatience)
-	}()
+	calls := newRollCalls()
+	go calls.hold(ctx, allHosts(m.client.Cluster, m.hosts), m.ramp+m.warmup+m.referenceFor)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
 				defer conn.Close()
 				var p presence
-				if json.NewDecoder(conn).Decode(&p) == nil && p.isAt(m.settings) { // One that is a step ahead asks again.
-					_ = json.NewEncoder(conn).Encode(calls[p.Ready].attend(p)) // The machine asks again.
+				if json.NewDecoder(conn).Decode(&p) == nil && p.isAt(m.settings) && calls[p.Progress] != nil { // One that is a step ahead asks again.
+					_ = json.NewEncoder(conn).Encode(calls[p.Progress].attend(p)) // The machine asks again.
 				}
 			}()
 		}
@@ -137,9 +158,18 @@ func (m *machine) agreeOnStart(ctx context.Context, unfitness float64, prepare f
 		return fmt.Errorf("the checker held no roll call: %w", err)
 	}
 	unprepared := prepare(arrived)
-	ready, err := m.answerRollCall(ctx, presence{Ready: true})
+	ready, err := m.answerRollCall(ctx, presence{Progress: prepared})
 	if m.start = ready.Start; err == nil && time.Since(m.start) > maxLateStart {
 		err = fmt.Errorf("this machine was ready %v after the start", time.Since(m.start))
 	}
 	return errors.Join(unprepared, err)
+}
+
+// agreeOnEnd waits until every machine that began the step has done its work.
+func (m *machine) agreeOnEnd(ctx context.Context) error {
+	all, err := m.answerRollCall(ctx, presence{Progress: finished})
+	if err != nil {
+		return err
+	}
+	return wait.Sleep(ctx, time.Until(all.Start)) // Until then the checker answers the others.
 }

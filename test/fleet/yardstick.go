@@ -20,12 +20,10 @@ import (
 const (
 	referenceBlobs, referenceBlobBytes = 20_000, 1024
 	referenceSuffix                    = ".reference.json" // One measurement serves all runs on these machines.
-
-	// referenceLingers is how long its nodes outlast the load, for the last answers.
-	referenceLingers = 2 * time.Second
 )
 
 // runReference measures the reference program, with a node on each storage machine and the load from every generator.
+// Its nodes serve until the last generator has had its last answer.
 func (m *machine) runReference(ctx context.Context) error {
 	if err := m.timetable.check(); err != nil {
 		return err
@@ -36,7 +34,7 @@ func (m *machine) runReference(ctx context.Context) error {
 	parts.Go(func() error { return m.serveReference(serving, hosts) })
 	parts.Go(func() error {
 		defer stop()
-		return errors.Join(m.loadReference(ctx, hosts), m.sleepUntil(ctx, m.referenceFor+referenceLingers))
+		return errors.Join(m.loadReference(ctx, hosts), m.agreeOnEnd(ctx))
 	})
 	return parts.Wait()
 }
