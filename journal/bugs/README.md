@@ -578,6 +578,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [old-seal-passes-failover](old-seal-passes-failover.md) | A failover goes to a secondary whose bytes a leader of 0.9.0 has given up. | open |
 | [new-leader-passes-audit](new-leader-passes-audit.md) | A failover went to a site with lost extents just after its leader had changed. | fixed |
 | [date-bound-lost](date-bound-lost.md) | That can still happen once every storage disk of the primary is lost. | open |
+| [news-fails-command](news-fails-command.md) | A command on a link failed if its site heard of the link's end just then. | fixed |
 
 ## Maintenance, the status and the dashboard
 

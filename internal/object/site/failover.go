@@ -253,6 +253,10 @@ func (s Site) allowForLoss(ctx context.Context, name string, siteRole partition.
 
 // Seize promotes the secondary without the primary. Writes after the Last Sync Time may be lost. The primary freezes once either site reaches the other.
 func (s Site) Seize(ctx context.Context, name string) error {
+	return decidedAnew(func() error { return s.seize(ctx, name) })
+}
+
+func (s Site) seize(ctx context.Context, name string) error {
 	link, err := s.link(ctx, name)
 	if err != nil {
 		return err
@@ -277,6 +281,10 @@ func (s Site) Seize(ctx context.Context, name string) error {
 
 // Resume has a primary take writes again, after a planned failover that was interrupted before the primary had given way.
 func (s Site) Resume(ctx context.Context, name string) error {
+	return decidedAnew(func() error { return s.resume(ctx, name) })
+}
+
+func (s Site) resume(ctx context.Context, name string) error {
 	link, err := s.link(ctx, name)
 	if err != nil {
 		return err

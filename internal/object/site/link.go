@@ -22,6 +22,10 @@ import (
 //
 // A link that was interrupted begins again in a new term, so nothing rests on what the second site has been through.
 func (p Pair) Link(ctx context.Context, discard bool) error {
+	return decidedAnew(func() error { return p.link(ctx, discard) })
+}
+
+func (p Pair) link(ctx context.Context, discard bool) error {
 	from, to, err := p.links(ctx)
 	switch {
 	case err != nil:
@@ -171,12 +175,13 @@ func (p Pair) claim(ctx context.Context, from, to replication.Link, discard bool
 		return to, err
 	}
 	latest, err := p.From.link(ctx, p.Account)
-	if err == nil && latest.Site != from.Site {
-		err = errLinkChanged
-	} else if err == nil {
+	if err == nil {
+		err = checkUnchanged(from, latest)
+	}
+	if err == nil {
 		err = p.checkCanWipe(ctx, latest, to, discard)
 	}
-	if to.State() == replication.Claimed && (err == errLinkChanged || errors.Is(err, account.ErrNotEmpty)) {
+	if to.State() == replication.Claimed && (errors.Is(err, errLinkChanged) || errors.Is(err, account.ErrNotEmpty)) {
 		_, undoErr := p.To.change(ctx, p.Account, to, end)
 		err = errors.Join(err, undoErr)
 	}

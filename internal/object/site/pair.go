@@ -69,7 +69,31 @@ func (p Pair) links(ctx context.Context) (from, to replication.Link, err error) 
 var (
 	errLinkChanged   = errors.New("the link has changed meanwhile; try again")
 	errLossMeanwhile = errors.New("a site has had a rebuild of its coordinators, a forced recovery or a forced seal meanwhile; run this again")
+
+	// errHeardOfEnd is the one change of role that the sites make by themselves, at any moment. See decidedAnew.
+	errHeardOfEnd = fmt.Errorf("%w", errLinkChanged)
 )
+
+// checkUnchanged fails if somebody has changed a link's role or its secrets.
+func checkUnchanged(was, now replication.Link) error {
+	switch {
+	case now.Site == was.Site && bytes.Equal(now.Secret, was.Secret) && bytes.Equal(now.SpareSecret, was.SpareSecret):
+		return nil
+	case now.State() == replication.Deposed && was.State() != replication.Deposed, now.Ended && !was.Ended:
+		return errHeardOfEnd
+	}
+	return errLinkChanged
+}
+
+// decidedAnew runs a command, from its first check again if a site has heard meanwhile that the other has ended their link.
+// The command then does what it would have done a moment later. A site hears that once for each link.
+func decidedAnew(command func() error) error {
+	for {
+		if err := command(); !errors.Is(err, errHeardOfEnd) {
+			return err
+		}
+	}
+}
 
 // changeLink is the only way in which this package changes a link.
 func changeLink(ctx context.Context, accounts account.Registry, name string, edit func(*replication.Link) error) (replication.Link, error) {
@@ -91,8 +115,8 @@ func changeLink(ctx context.Context, accounts account.Registry, name string, edi
 // change edits a link unless somebody else has changed its role or its secrets.
 func (s Site) change(ctx context.Context, name string, from replication.Link, edit func(*replication.Link)) (replication.Link, error) {
 	return changeLink(ctx, s.Accounts, name, func(l *replication.Link) error {
-		if l.Site != from.Site || !bytes.Equal(l.Secret, from.Secret) || !bytes.Equal(l.SpareSecret, from.SpareSecret) {
-			return errLinkChanged
+		if err := checkUnchanged(from, *l); err != nil {
+			return err
 		}
 		edit(l)
 		return nil

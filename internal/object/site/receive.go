@@ -119,7 +119,7 @@ func (v Receiver) part(ctx context.Context, name string, link replication.Link, 
 		return errNotYet
 	case promoted && (state.Sends() || state.Is(replication.TakingOver, replication.Promoted)):
 		_, err = here.change(ctx, name, link, depose)
-	case state.Is(replication.Filling, replication.Secondary):
+	case state.Is(replication.Filling, replication.Secondary) && !link.Ended:
 		_, err = here.change(ctx, name, link, func(l *replication.Link) { l.Site, l.Ended = l.Site.Then(partition.Secondary), true })
 	default:
 		return here.enforce(ctx, name, link)

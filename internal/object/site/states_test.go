@@ -129,6 +129,35 @@ func (e *explorer) giveWithSiteDown(before story, o order, at, down int) {
 	}
 }
 
+// giveAsTheyMeet has the leaders reach each other just before each of an order's changes in turn.
+// The order may then be refused only as it would have been before they met, or afterwards.
+func (e *explorer) giveAsTheyMeet(before story, o order, at int) {
+	met := before.play(e.T)
+	links := [2]*replication.Link{met.link(0), met.link(1)}
+	if met.meet(at); links[0].Site == met.link(0).Site && links[1].Site == met.link(1).Site {
+		return
+	}
+	allowed := []string{fmt.Sprint(o.run(before.play(e.T).pair(at), e.Context())), fmt.Sprint(o.run(met.pair(at), e.Context()))}
+	for changes, left := 0, -1; left < 0; changes++ {
+		w := before.play(e.T)
+		left = changes
+		for _, rows := range w.rows {
+			rows.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+				if command.Name == "account.store" {
+					if left--; left == -1 {
+						w.meet(at)
+					}
+				}
+				return run()
+			}
+		}
+		err := o.run(w.pair(at), e.Context())
+		if !slices.Contains(allowed, fmt.Sprint(err)) {
+			e.Errorf("%s%s at %d, and they meet after %d changes: got %v, want one of %q", before.told, o.name, at, changes, err, allowed)
+		}
+	}
+}
+
 // meet checks that two sites agree once they have reached each other. Only one that an operator has unlinked is an account of its own.
 func (e *explorer) meet(before story, first int) {
 	after := before.then(fmt.Sprint("they meet, ", first, " first"), func(w *twoSites) { w.meet(first) })
@@ -153,6 +182,7 @@ func TestEveryCommandInEveryPairOfStates(t *testing.T) {
 			for at := range 2 {
 				for _, o := range orders {
 					e.give(e.waiting[0], o, at, 0, 1)
+					e.giveAsTheyMeet(e.waiting[0], o, at)
 					for down := range 2 {
 						e.giveWithSiteDown(e.waiting[0], o, at, down)
 						if o.there != nil {

@@ -44,6 +44,10 @@ func (s Site) Unlink(ctx context.Context, name string) error {
 
 // Discard is Unlink for a site that has a copy of the account, or part of one. It deletes that, and leaves the account empty.
 func (s Site) Discard(ctx context.Context, name string) error {
+	return decidedAnew(func() error { return s.discard(ctx, name) })
+}
+
+func (s Site) discard(ctx context.Context, name string) error {
 	link, err := s.link(ctx, name)
 	switch {
 	case err != nil:
