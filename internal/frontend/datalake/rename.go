@@ -29,7 +29,7 @@ type renaming struct {
 	merging     bool // The destination is a directory that may have had blobs beneath it already.
 	mayBeStaged bool // There may be blobs beneath the destination that have only uncommitted blocks.
 	copier      *blobapi.Copier
-	parent      found // The destination's directory, as the request first saw it.
+	parent      witnesses // Of the destination's directory.
 
 	plan     plan
 	recorded time.Time // When this request stored the record of a directory.
@@ -183,31 +183,14 @@ func (n *renaming) moveFile(source *intentLock, existing found) error {
 
 // extendForParts is extend for the rename of one file.
 func (n *renaming) extendForParts() (err error) {
-	if !n.followsContinuations() {
-		err = blobapi.ProlongWrite(n.r, n.path)
+	if !n.followsContinuations() && rest.NeedsProlonging(n.r) {
+		n.life.Renew()
+		if err = n.followParent(); err == nil {
+			err = blobapi.ProlongWrite(n.r, n.path)
+		}
 	}
 	n.life.Renew()
 	return err
-}
-
-// withinSameParent keeps a long rename from bringing back a directory that has been deleted or renamed since it began.
-// While it has that directory's lock, no other request can begin to take it away.
-func (n *renaming) withinSameParent(commit func() error) error {
-	parent, nested := parentOf(n.path)
-	if !nested {
-		return commit()
-	}
-	return n.withSoleLock(parent, func(*intentLock) error {
-		switch now, err := lookUp(n.life.Context(), parent); {
-		case err != nil:
-			return asUnapplied(err)
-		case now.kind == absent:
-			return errNoParent
-		case n.parent.hasBlob() && (!now.hasBlob() || now.Created != n.parent.Created):
-			return rest.Fail(blob.WrittenSince, "")
-		}
-		return commit()
-	})
 }
 
 // receiveFile puts the source at the request's path, in the place of what was found there.
@@ -244,8 +227,8 @@ func (n *renaming) checkDestination(source kind) (found, error) {
 		return existing, errNoParent
 	case above.kind == file:
 		return existing, errConflict
-	case n.parent.kind == absent:
-		n.parent = above
+	case n.parent == nil && above.hasBlob():
+		n.parent = witnesses{{parent, above.Created}}
 	}
 	_, err = unmarkedParents(n.life.Context(), n.path)
 	return existing, err

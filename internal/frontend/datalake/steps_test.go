@@ -2,9 +2,9 @@ package datalake
 
 import (
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +12,6 @@ import (
 	"strake/internal/limits"
 	"strake/internal/object/access"
 	"strake/internal/object/blob"
-	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -174,20 +173,21 @@ func TestAWriteInStepsOutlastsWhatItDoesNotUndo(t *testing.T) {
 	}
 }
 
-func TestARefusedRenameDoesNotStopACopyInSteps(t *testing.T) {
-	inStepsWorld(t, func(w *world) {
-		write := longWrites["a copy"]
-		a := w.sendSlowly(write, time.Second, write.step, limits.LastEffect, func() { w.expect(http.StatusNotFound, "PUT other?mode=legacy", "", from("target")...) })
-		var symptom error
-		if a.status == http.StatusServiceUnavailable {
-			symptom = errors.New("the copy got 503")
-			a = w.send("PUT target", "", w.copyOf("source")...)
+func TestARefusedRenameDoesNotStopAWriteInSteps(t *testing.T) {
+	for kind, write := range longWrites {
+		for _, ahead := range []string{write.step, write.last} {
+			t.Run(kind+", ahead of "+ahead, func(t *testing.T) {
+				inStepsWorld(t, func(w *world) {
+					a := w.sendSlowly(write, time.Second, ahead, limits.LastEffect, func() {
+						w.expect(http.StatusNotFound, "PUT other?mode=legacy", "", from("target")...)
+					})
+					if got := w.send("GET target", "").body; !a.succeeded() || got != manyLetters {
+						w.Errorf("it got %d %s, and the blob holds %q", a.status, a.body, got)
+					}
+				})
+			})
 		}
-		if !a.succeeded() {
-			w.Errorf("it got %d %s", a.status, a.body)
-		}
-		known.Bug(w, "refused-rename-stops-copy", symptom)
-	})
+	}
 }
 
 func TestARenameInStepsBringsNoDirectoryBack(t *testing.T) {
@@ -219,27 +219,85 @@ func TestARenameInStepsBringsNoDirectoryBack(t *testing.T) {
 	}
 }
 
+var renameIntoUnmarked = longWrite{func(w *world) (string, string, []string) {
+	w.commitLetters("source", manyLetters)
+	w.putBlob("top/job/other", "")
+	return "PUT top/job/target?mode=legacy", "", from("source")
+}, renameIntoJob.step, renameIntoJob.last}
+
 func TestARenameInStepsEntersNoSuccessorOfAnUnmarkedDirectory(t *testing.T) {
-	intoUnmarked := longWrite{func(w *world) (string, string, []string) {
-		w.commitLetters("source", manyLetters)
-		w.putBlob("job/other", "")
-		return "PUT job/target?mode=legacy", "", from("source")
-	}, renameIntoJob.step, renameIntoJob.last}
-	var symptom error
-	inStepsWorld(t, func(w *world) {
-		a := w.sendSlowly(intoUnmarked, time.Second, intoUnmarked.step, limits.LastEffect, func() {
-			w.expect(http.StatusOK, "DELETE job?recursive=true", "")
-			w.expect(http.StatusCreated, "PUT job?resource=directory", "")
-		})
-		time.Sleep(time.Minute)
-		switch left := strings.Join(w.names(""), " "); {
-		case a.succeeded() && left == "job/ job/target":
-			symptom = errors.New("the file is in the new directory")
-		case a.succeeded() || left != "job/ source":
-			w.Errorf("it got %d %s, and has left %q", a.status, a.body, left)
+	ends := map[string]func(*world){
+		"a delete":            func(w *world) { w.expect(http.StatusOK, "DELETE top/job?recursive=true", "") },
+		"a delete from above": func(w *world) { w.expect(http.StatusOK, "DELETE top?recursive=true", "") },
+		"a rename":            func(w *world) { w.expect(http.StatusCreated, "PUT done?mode=legacy", "", from("top/job")...) },
+		"its last file":       func(w *world) { w.deleteBlob("top/job/other") },
+	}
+	successors := map[string]func(*world){
+		"a mark":        func(w *world) { w.expect(http.StatusCreated, "PUT top/job?resource=directory", "") },
+		"the same name": func(w *world) { w.putBlob("top/job/other", "") },
+		"an older file": func(w *world) {
+			w.putBlob("top/job/new", "")
+			w.expect(http.StatusCreated, "PUT top/job/other?mode=legacy", "", from("old")...)
+		},
+	}
+	for ending, end := range ends {
+		for succession, succeed := range successors {
+			for _, after := range []time.Duration{limits.LastEffect, 16 * time.Second} { // The second is during the last part.
+				t.Run(fmt.Sprint(ending, ", then ", succession, ", after ", after), func(t *testing.T) {
+					inStepsWorld(t, func(w *world) {
+						w.putBlob("old", "")
+						var later []string
+						a := w.sendSlowly(renameIntoUnmarked, time.Second, renameIntoUnmarked.step, after, func() {
+							end(w)
+							succeed(w)
+							later = w.names("")
+						})
+						time.Sleep(time.Minute)
+						if left := w.names(""); a.status != http.StatusServiceUnavailable || !slices.Equal(left, later) {
+							w.Errorf("it got %d %s, and has turned %q into %q", a.status, a.body, later, left)
+						}
+					})
+				})
+			}
 		}
-	})
-	known.Bug(t, "long-rename-enters-new-directory", symptom)
+	}
+}
+
+func TestARenameInStepsEntersAnUnmarkedDirectoryThatHasLasted(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"a mark":           func(w *world) { w.expect(http.StatusCreated, "PUT top/job/new?resource=file", "") },
+		"an overwrite":     func(w *world) { w.putBlob("top/job/other", "new") },
+		"a refused delete": func(w *world) { w.expect(http.StatusConflict, "DELETE top/job?recursive=false", "") },
+		"another long rename": func(w *world) {
+			w.before.Store(nil)
+			w.commitLetters("second", manyLetters)
+			w.expect(http.StatusCreated, "PUT top/job/second?mode=legacy", "", from("second")...)
+		},
+		"all its files in turn": func(w *world) {
+			began, held := time.Now(), []string{"top/job/other"}
+			w.intercept(func(command string) error {
+				if command == renameIntoUnmarked.step {
+					time.Sleep(time.Second)
+					held = append(held, fmt.Sprint("top/job/", time.Since(began)))
+					w.putBlob(held[len(held)-1], "")
+					if len(held) > 5 {
+						w.deleteBlob(held[0])
+						held = held[1:]
+					}
+				}
+				return nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStepsWorld(t, func(w *world) {
+				a := w.sendSlowly(renameIntoUnmarked, time.Second, renameIntoUnmarked.step, limits.LastEffect/2, func() { meanwhile(w) })
+				if got := w.send("GET top/job/target", "").body; a.status != http.StatusCreated || got != manyLetters {
+					w.Errorf("it got %d %s, and the file holds %q", a.status, a.body, got)
+				}
+			})
+		})
+	}
 }
 
 var renameIntoJob = longWrite{func(w *world) (string, string, []string) {
