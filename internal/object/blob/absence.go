@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -14,6 +15,7 @@ const absenceLife = time.Minute
 // Absence names one stretch of time in which a blob does not exist. The zero Absence says that it does.
 //
 // It is stored as the ID of an intent lock that has always been lapsed. That keeps nobody out, and whoever deletes the blob removes it.
+// A real lock on the name carries it meanwhile, since a request that locks a name may yet write nothing there.
 type Absence string
 
 func (a *Absence) code(c *codec) { text(c, a) }
@@ -62,24 +64,35 @@ var noteAbsenceCommand = define(partition.Command{Op: 0xc6, Name: "blob.note-abs
 
 func renewAbsence(b *rowStore) (Absence, error) {
 	held, live, err := b.loadIntentLock()
-	switch {
-	case err != nil:
+	if err != nil {
 		return "", err
-	case live:
-		return "", errIntentLocked
-	case !held.isAbsence():
-		held = intentLock{id: string(b.now.AppendETag(nil))}
 	}
-	b.put(b.key(intentLockRow), &held, nil, absenceLife)
-	return Absence(held.id), nil
+	name := cmp.Or(held.absence(), Absence(b.now.AppendETag(nil)))
+	if live {
+		held.carried = name
+	} else {
+		held = intentLock{id: string(name)}
+	}
+	b.putIntentLock(held)
+	return name, nil
 }
 
-func (k *intentLock) isAbsence() bool { return k.id != "" && k.since == 0 }
+// absence returns the note that a lock's row holds, if any.
+func (k *intentLock) absence() Absence {
+	if k.since == 0 {
+		return Absence(k.id)
+	}
+	return k.carried
+}
 
 // endAbsence is for the delete of a blob that has had nothing but uncommitted blocks.
 func endAbsence(b *rowStore) error {
 	held, _, err := b.loadIntentLock()
-	if held.isAbsence() {
+	switch {
+	case held.carried != "":
+		held.carried = ""
+		b.putIntentLock(held)
+	case held.absence() != "":
 		b.delete(b.key(intentLockRow))
 	}
 	return err

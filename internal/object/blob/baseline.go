@@ -73,7 +73,7 @@ func (b *rows) admitBaseline(old *head) error {
 		return nil
 	}
 	held, _, lockErr := b.loadIntentLock()
-	state, err := b.baselineOf(old, Absence(held.id))
+	state, err := b.baselineOf(old, held.absence())
 	if err := cmp.Or(lockErr, err); err != nil || state == b.trailer.baseline {
 		return err
 	}

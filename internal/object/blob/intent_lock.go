@@ -37,6 +37,8 @@ type intentLock struct {
 	id    string
 	since Ticks // In run time.
 	hides bool
+
+	carried Absence // The note whose place the lock has taken. Release 0.9.0 drops it, which ends that absence.
 }
 
 func (k *intentLock) code(c *codec) {
@@ -49,6 +51,21 @@ func (k *intentLock) code(c *codec) {
 		k.id, k.hides = strings.CutSuffix(stored, hidingSuffix)
 	}
 	number(c, &k.since)
+}
+
+func (k *intentLock) codeAfterPieces(c *codec) {
+	if k.carried != "" || c.decoding && c.in.Len() > 0 {
+		text(c, &k.carried)
+	}
+}
+
+// putIntentLock keeps the row for as long as the lock or its note needs.
+func (b *rowStore) putIntentLock(k intentLock) {
+	life := intentLockLife
+	if k.absence() != "" {
+		life = absenceLife
+	}
+	b.put(b.key(intentLockRow), &k, nil, life)
 }
 
 func (k *intentLock) hidesUntil() time.Time { return k.since.Time().Add(hidingLife) }
@@ -158,7 +175,7 @@ func (b *rows) takeIntentLock(a *lockArgs, past Passage) error {
 		}
 	}
 	if err == nil {
-		b.put(b.key(intentLockRow), &intentLock{b.lockID, b.timerStart(), a.hides}, nil, intentLockLife)
+		b.putIntentLock(intentLock{b.lockID, b.timerStart(), a.hides, held.absence()})
 	}
 	return err
 }
@@ -172,7 +189,11 @@ var unlockCommand = define(partition.Command{Op: 0x6b, Name: "blob.unlock", Effe
 	func(b *rows, _ *none) (none, error) {
 		b.lock()
 		held, _, err := b.loadIntentLock()
-		if held.id == b.lockID {
+		switch {
+		case held.id != b.lockID:
+		case held.carried != "":
+			b.putIntentLock(intentLock{id: string(held.carried)})
+		default:
 			b.delete(b.key(intentLockRow))
 		}
 		return none{}, err

@@ -53,8 +53,8 @@ type record struct {
 func (r *record) code(c *codec) {
 	r.fields.code(c)
 	list(c, &r.pieces, (*Piece).codeStored)
-	if listed, isBlock := r.fields.(*listedSince); isBlock {
-		listed.codeAfterPieces(c)
+	if later, hasMore := r.fields.(interface{ codeAfterPieces(*codec) }); hasMore { // Earlier releases stop short of these fields.
+		later.codeAfterPieces(c)
 	}
 }
 
