@@ -14,14 +14,14 @@ All checks were made by models that had not written the code, on real processes.
 | the core | `slow-disks-stop-restore` | no | fixed |
 | the core | A file with `network.link_rate` is refused | yes | It is meant, and the changelog has the step. |
 | the fixes of blobs and rules | `expiry-strands-rename`, `long-rename-revives-directory`, `stalled-notice-stays` | other cases of mended kinds | fixed |
-| the same | `refused-rename-stops-copy` | yes, from a fix | open |
+| the same | `refused-rename-stops-copy` | yes, from a fix | fixed |
 | the fixes of losses and renewals | `final-import-across-loss`, `finalize-leaves-no-date-bound`, `rebuild-misdates-writes` | the last, from a fix | fixed |
 | the same | `old-seal-says-renewed`, `old-seal-passes-failover` | the first, from a fix | The first is fixed, and the second open. |
 | the fixes of keys and deployment | `rebuild-ends-rotation`, `rebuild-strands-coordinator` | yes, from a fix | fixed |
 | the same | `old-addresses-stop-cluster` | yes, from a fix | That fix was undone, so [`restart-needs-dns`](bugs/restart-needs-dns.md) is open. |
 | the same | `root-shuts-group-place`, `work-dir-forgets-state` | other cases, and a fix | The first is open. The manual's procedure now avoids the second. |
 | the last fixes | `new-leader-passes-audit`, `final-import-loses-messages`, `check-overwrites-archived-blob` | other cases, and a fix | They are fixed, and nobody independent has tried those fixes. |
-| the same | [`long-rename-enters-new-directory`](bugs/long-rename-enters-new-directory.md) | another case | open |
+| the same | [`long-rename-enters-new-directory`](bugs/long-rename-enters-new-directory.md) | another case | fixed |
 
 ## What held
 

@@ -230,7 +230,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [listing-starved-by-upload](listing-starved-by-upload.md) | A very large blob's blocks could not be listed while more arrived. | fixed |
 | [leased-create-gets-500](leased-create-gets-500.md) | A Data Lake create that a lease refused got 500, and left directories. | fixed |
 | [steps-forgotten](steps-forgotten.md) | Some requests were refused for a blob of very many pieces, and an import of one timed out. | fixed |
-| [refused-rename-stops-copy](refused-rename-stops-copy.md) | A rename that gets 404 has a long copy to that name refused. | open |
+| [refused-rename-stops-copy](refused-rename-stops-copy.md) | A rename that gets 404 has a long copy to that name refused. | fixed |
 | [retention-shows-extra-day](retention-shows-extra-day.md) | A blob that had just been deleted could show one more day of retention. | fixed |
 
 ## Tables, queues and the catalog
@@ -253,7 +253,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | --- | --- | --- |
 | [refused-append](refused-append.md) | A Data Lake append replaced bytes that had been acknowledged, even if it was refused. | fixed |
 | [half-rename](half-rename.md) | A directory's rename answered 201 with most of its files unmoved. | fixed |
-| [cpp-sdk-hangs](cpp-sdk-hangs.md) | Microsoft's SDK for C++ hangs on a long rename or delete, and then sends it again. | open |
+| [cpp-sdk-hangs](cpp-sdk-hangs.md) | Microsoft's SDK for C++ hangs on a long rename or delete, and then sends it again. | fixed |
+| [nginx-hangs-after-interim](nginx-hangs-after-interim.md) | Behind nginx, the request after a long one got no answer. | fixed |
 | [rename-race](rename-race.md) | A rename did not exclude other requests, and a name could become both a file and a directory. | fixed |
 | [empty-segment](empty-segment.md) | A Data Lake path with two slashes in a row was created, and its directory did not list it. | fixed |
 | [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
@@ -300,7 +301,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [create-only-retry-refused](create-only-retry-refused.md) | The retry of a file's rename got 403 if its signature could not replace files, though the rename had begun. | fixed |
 | [expiry-strands-rename](expiry-strands-rename.md) | A rule's deletes stopped a rename for good. | fixed |
 | [cooling-strands-rename](cooling-strands-rename.md) | A rule's change of tier stopped a rename for good. | fixed |
-| [long-rename-enters-new-directory](long-rename-enters-new-directory.md) | A long rename lands in the successor of a directory that had no mark. | open |
+| [long-rename-enters-new-directory](long-rename-enters-new-directory.md) | A long rename lands in the successor of a directory that had no mark. | fixed |
 
 ## Events and the change feed
 

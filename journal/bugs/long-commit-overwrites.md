@@ -31,7 +31,6 @@ Looking at the directory at each prolongation would have left a window of 3 s. S
 
 The Blob API has no directories, so a recursive delete does not stop a commit or a copy beneath it whose destination does not exist yet. A directory's rename takes no baseline: as before, it replaces files for as long as its client's connection stays open.
 A read writes nothing, and neither does a refused request, such as a delete that gets 404. So neither is sure to stop a write in steps whose connection is still open.
-The note of absence shares its row with intent locks. So a rename that locks the absent name, even one that then gets 404, [has the write refused needlessly](refused-rename-stops-copy.md).
 An owner of 0.9.0 neither gives a baseline nor checks one, so the fix holds once the nodes have been upgraded. It needs no finalize.
 
 ## Tests

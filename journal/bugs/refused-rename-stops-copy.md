@@ -1,7 +1,5 @@
 # refused-rename-stops-copy: a refused rename has a long copy refused too
 
-It is open. Nothing is lost, and a retry succeeds.
-
 ## How it showed
 
 An independent test of the fix for [long-commit-overwrites](long-commit-overwrites.md) copied a very large blob to a new name, and meanwhile tried to rename that name. The rename got 404, as it should. The copy then got 503, though nothing had been written.
@@ -10,10 +8,11 @@ An independent test of the fix for [long-commit-overwrites](long-commit-overwrit
 
 The baseline of a blob that does not exist rests on a note of its absence, which shares its row with intent locks. A rename locks its source before it looks at it, and so replaces the note.
 
-## What was tried
+## Fix
 
-Nothing, since it was found shortly before the release. The note needs a row of its own, which every delete of a blob would then have to remove, and which 0.9.0 would not.
+A lock carries the note whose place it takes, and puts it back when it is released. A note may also be made while the name is locked. Whoever deletes the blob still removes the whole row.
+A row of its own would have cost every delete another look-up, and 0.9.0 would not have removed it. That release passes over the new field and drops it, which only refuses the write as before.
 
-## Test
+## Tests
 
-`TestARefusedRenameDoesNotStopACopyInSteps` is expected to fail.
+`TestARefusedRenameDoesNotStopAWriteInSteps` and `TestALockEndsAnAbsenceOnlyIfTheBlobComesAndGoes`.

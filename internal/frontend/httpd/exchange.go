@@ -189,7 +189,7 @@ func (x *Exchange) NeedsProlonging() bool { return time.Since(x.conn.caller.Arri
 // Prolong lets a request that is making progress go on writing, for as long as its client shows that it
 // has not closed. Only the handler's goroutine may call it, and only while no write is under way.
 func (x *Exchange) Prolong() {
-	if !x.old { // HTTP/1.0 has no interim answers.
-		x.conn.caller.prolong()
+	if !x.old && x.conn.caller.prolong(x.Headers) { // HTTP/1.0 has no interim answers.
+		x.persistence = closes // A proxy such as nginx 1.22 passes on all that follows as a body, and serves no other request until that ends.
 	}
 }

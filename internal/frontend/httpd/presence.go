@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -38,13 +39,33 @@ type presence struct {
 	asked     time.Time // When the start of this one was sent early.
 	answering bool      // Nothing more may be sent early.
 	sentEarly int       // How much of statusLineStart.
-	proof     int64     // The client is there if it acknowledges this many of the connection's bytes.
+	padding   string    // What follows that each time that the client is asked again. If it is empty, an interim answer does.
+	proof     int64     // The client is there if it acknowledges this many of the connection's bytes. It is zero until that is asked.
+}
+
+// paddingFor returns a blank if the client would take an interim answer for the final one, as Microsoft's SDK for C++
+// does with the transport that it has outside Windows. RFC 9112 lets a recipient pass over blanks ahead of the status code.
+// That SDK passes over tabs but not spaces, and a proxy, which writes the line anew, more surely over spaces.
+func paddingFor(headers []Field) string {
+	misreads, blank := false, "\t"
+	for _, h := range headers {
+		switch {
+		case SameName(h.Name, "User-Agent"):
+			misreads = strings.Contains(h.Value, "azsdk-cpp-") && !strings.Contains(h.Value, "(Windows")
+		case SameName(h.Name, "X-Forwarded-For"):
+			blank = " "
+		}
+	}
+	if !misreads {
+		return ""
+	}
+	return blank
 }
 
 func (p *presence) beginRequest() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.answering, p.sentEarly = false, 0
+	p.answering, p.sentEarly, p.padding, p.proof = false, 0, "", 0
 }
 
 // beginAnswer returns how much of the answer has gone already.
@@ -84,7 +105,7 @@ func (c *Client) ask(now time.Time) (proof int64, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case p.sentEarly > 0:
+	case p.proof > 0:
 		return p.proof, nil
 	case c.origin == nil || p.answering || now.Sub(p.at) < presenceLife:
 		return 0, nil
@@ -97,39 +118,60 @@ func (c *Client) ask(now time.Time) (proof int64, err error) {
 	p.asked = now
 	// A write that timed out would leave TLS unable to send the refusal. It waits only for a client that reads no answers.
 	_ = c.conn.SetWriteDeadline(now.Add(maxStall))
-	p.sentEarly, err = c.conn.Write([]byte(statusLineStart[:len(statusLineStart)/2]))
+	if err := c.sendEarly(); err != nil {
+		return 0, err
+	}
 	var acknowledged int64
-	p.proof, acknowledged = c.origin.Delivered()
-	if err == nil && acknowledged < p.proof {
-		// A receiver may put off acknowledging one segment, but not two.
-		var n int
-		n, err = c.conn.Write([]byte(statusLineStart[p.sentEarly:]))
-		p.sentEarly += n
+	if p.proof, acknowledged = c.origin.Delivered(); acknowledged < p.proof {
+		err = c.sendEarly() // A receiver may put off acknowledging one segment, but not two.
 	}
 	return p.proof, err
 }
 
-// prolong begins the request's life afresh if its client acknowledges new bytes. Probes
-// would not do, since a closed socket answers those until its close has got through.
-func (c *Client) prolong() {
-	now, arrived := time.Now(), c.Arrived()
-	if now.Sub(arrived) >= prolongAfter && c.forgetPresence(now) && c.Confirm(arrived.Add(limits.WriteLife)) {
-		c.copied = now
+// sendEarly sends the first half of statusLineStart, or the rest of it, or else any padding.
+func (c *Client) sendEarly() error {
+	p := &c.presence
+	next := statusLineStart[p.sentEarly:]
+	switch {
+	case p.sentEarly == 0:
+		next = next[:len(next)/2]
+	case next == "":
+		next = p.padding
 	}
+	n, err := c.conn.Write([]byte(next))
+	p.sentEarly = min(p.sentEarly+n, len(statusLineStart))
+	return err
 }
 
-// forgetPresence makes an interim answer of what was sent early, so that the client can be asked again.
-func (c *Client) forgetPresence(now time.Time) bool {
+// prolong begins the request's life afresh if its client acknowledges new bytes. Probes
+// would not do, since a closed socket answers those until its close has got through.
+// It reports whether the answer is no longer a plain one.
+func (c *Client) prolong(headers []Field) (unusual bool) {
+	now, arrived := time.Now(), c.Arrived()
+	if now.Sub(arrived) < prolongAfter {
+		return false
+	}
+	unusual, err := c.forgetPresence(now, paddingFor(headers))
+	if err == nil && c.Confirm(arrived.Add(limits.WriteLife)) {
+		c.copied = now
+	}
+	return unusual
+}
+
+// forgetPresence lets the client be asked again. Without padding, it makes an interim answer of what was sent early.
+func (c *Client) forgetPresence(now time.Time, padding string) (hadAsked bool, _ error) {
 	p := &c.presence
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.sentEarly > 0 {
+	hadAsked = p.sentEarly > 0
+	if hadAsked && padding == "" {
 		_ = c.conn.SetWriteDeadline(now.Add(maxStall))
 		if _, err := c.conn.Write([]byte(interimAnswer[p.sentEarly:])); err != nil {
 			c.conn.Close() // No answer can follow a part of that one.
-			return false
+			return true, err
 		}
+		p.sentEarly = 0
 	}
-	p.at, p.answered, p.sentEarly = time.Time{}, time.Time{}, 0
-	return true
+	p.at, p.answered, p.padding, p.proof = time.Time{}, time.Time{}, padding, 0
+	return hadAsked, nil
 }

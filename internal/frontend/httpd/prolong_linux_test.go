@@ -18,11 +18,14 @@ func TestALongRequestIsProlongedOnlyWhileItsClientIsThere(t *testing.T) {
 	for name, tc := range map[string]struct {
 		hangsUp bool
 		lost    uint32
+		agent   string
 	}{
 		"the client waits on":                   {},
 		"it cannot be reached":                  {lost: ack | rst},
 		"it has hung up, and its close is lost": {hangsUp: true, lost: fin},
 		"it has hung up, and nothing says that": {hangsUp: true, lost: fin | rst},
+		"the SDK for C++ cannot be reached":     {lost: ack | rst, agent: "azsdk-cpp-core"},
+		"the SDK for C++ has hung up unseen":    {hangsUp: true, lost: fin | rst, agent: "azsdk-cpp-core"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -46,7 +49,7 @@ func TestALongRequestIsProlongedOnlyWhileItsClientIsThere(t *testing.T) {
 			server := <-link.server
 			defer unix.Close(server)
 			c := &client{T: t, conn: conn, in: bufio.NewReader(conn)}
-			c.send("PUT /acct/c HTTP/1.1\r\nHost: h\r\nContent-Length: 6\r\n\r\nloaded")
+			c.send("PUT /acct/c HTTP/1.1\r\nHost: h\r\nUser-Agent: " + tc.agent + "\r\nContent-Length: 6\r\n\r\nloaded")
 			if !<-prolonged {
 				t.Fatal("a client that is waiting was taken to have left")
 			}
