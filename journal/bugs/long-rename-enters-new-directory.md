@@ -10,8 +10,8 @@ The last step compares the parent's time of creation with the one that it first 
 
 ## Fix
 
-However a directory goes, every blob that it held goes too. So before its life is first prolonged, the rename notes [some witnesses](../../internal/frontend/datalake/same_parent.go): the directory's mark, or else the names and times of creation of its first 256 blobs.
-Its last step, which holds the directory's lock, needs one of them to remain. Each later prolongation takes new witnesses if an old one remains and no walk is under way, so a directory may turn all its files over.
+However a directory goes, every blob that it held goes too. So before its life is first prolonged, the rename notes [some anchors](../../internal/frontend/datalake/same_parent.go): the directory's mark, or else the names and times of creation of its first 256 blobs.
+Its last step, which holds the directory's lock, needs one of them to remain. Each later prolongation takes new anchors if an old one remains and no walk is under way, so a directory may turn all its files over.
 
 | option | why not |
 | --- | --- |
@@ -27,4 +27,4 @@ Its last step, which holds the directory's lock, needs one of them to remain. Ea
 
 ## Cost
 
-A rename that has lasted 3 s looks at its directory every 3 s. It gets 503 needlessly if a directory without a mark lasts, but all its witnesses are deleted or renamed over within one such interval. Nothing is stored or sent anew.
+A rename that has lasted 3 s looks at its directory every 3 s. It gets 503 needlessly if a directory without a mark lasts, but all its anchors are deleted or renamed over within one such interval. Nothing is stored or sent anew.

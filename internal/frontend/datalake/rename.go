@@ -29,7 +29,7 @@ type renaming struct {
 	merging     bool // The destination is a directory that may have had blobs beneath it already.
 	mayBeStaged bool // There may be blobs beneath the destination that have only uncommitted blocks.
 	copier      *blobapi.Copier
-	parent      witnesses // Of the destination's directory.
+	parent      sameParent
 
 	plan     plan
 	recorded time.Time // When this request stored the record of a directory.
@@ -42,7 +42,7 @@ func (c *call) rename() error {
 	if err := cmp.Or(optionsErr, fromErr, checkListable(c.path)); err != nil {
 		return err
 	}
-	n := &renaming{call: c, WriteOptions: options, copier: blobapi.NewCopier()}
+	n := &renaming{call: c, WriteOptions: options, copier: blobapi.NewCopier(), parent: sameParent{call: c}}
 	n.Target.CreateOnly = n.Target.CreateOnly && !c.grant.Has('m')
 	if err := n.findSource(); err != nil {
 		return err
@@ -153,7 +153,7 @@ func (n *renaming) begin(locked *intentLock) error {
 // moveFile moves the locked source to the request's path, in the place of what was found there.
 func (n *renaming) moveFile(source *intentLock, existing found) error {
 	n.path = blob.WithBaseline(n.path)
-	err := n.copyLocked(&mover{source: source, to: n.path, conditions: n.Source, goOn: n.extendForParts, aroundCommit: n.withinSameParent}, func(m *mover) error {
+	err := n.copyLocked(&mover{source: source, to: n.path, conditions: n.Source, goOn: n.extendForParts, aroundCommit: n.parent.around}, func(m *mover) error {
 		if _, err := n.relabel(&m.Properties); err != nil {
 			return err
 		}
@@ -185,7 +185,7 @@ func (n *renaming) moveFile(source *intentLock, existing found) error {
 func (n *renaming) extendForParts() (err error) {
 	if !n.followsContinuations() && rest.NeedsProlonging(n.r) {
 		n.life.Renew()
-		if err = n.followParent(); err == nil {
+		if err = n.parent.follow(); err == nil {
 			err = blobapi.ProlongWrite(n.r, n.path)
 		}
 	}
@@ -227,8 +227,8 @@ func (n *renaming) checkDestination(source kind) (found, error) {
 		return existing, errNoParent
 	case above.kind == file:
 		return existing, errConflict
-	case n.parent == nil && above.hasBlob():
-		n.parent = witnesses{{parent, above.Created}}
+	case n.parent.anchors == nil && above.hasBlob():
+		n.parent.anchors = []anchor{{parent, above.Created}}
 	}
 	_, err = unmarkedParents(n.life.Context(), n.path)
 	return existing, err

@@ -12,49 +12,50 @@ import (
 // But however it goes, by its own delete or rename, by one from above, or file by file, all the blobs that it held go too.
 // So it is the same directory for as long as one of them remains. No clock takes part, and nothing is stored.
 
-// witness is a blob that cannot outlast a directory: its mark, or one beneath it.
-type witness struct {
+// sameParent follows the directory of a request's path.
+type sameParent struct {
+	*call
+	anchors []anchor // It is nil until the request has any.
+}
+
+// anchor is a blob that cannot outlast a directory: its mark, or one beneath it.
+type anchor struct {
 	path    blob.Ref
 	created blob.Ticks
 }
 
-// witnesses is nil until a rename has any.
-type witnesses []witness
-
-var errLaterParent = rest.Fail(blob.WrittenSince, "")
-
-// followParent comes before each prolongation of the request's life. It chooses the witnesses afresh while one of the last remains,
+// follow comes before each prolongation of the request's life. It chooses the anchors afresh while one of the last remains,
 // so that a directory may turn its files over. Those seen during a walk are not taken, since they may have come behind it.
-func (n *renaming) followParent() error {
-	parent, nested := parentOf(n.path)
+func (p *sameParent) follow() error {
+	parent, nested := parentOf(p.path)
 	if !nested {
 		return nil
 	}
-	fresh, err := n.findWitnesses(parent)
+	fresh, err := p.findAnchors(parent)
 	if err != nil {
 		return err
 	}
-	if n.parent != nil {
-		walked := n.rivals().checkNoWalkAbove(n.path) // Before the look at the last ones, which any walk that has ended has taken.
-		if err := n.checkWitnesses(); err != nil || walked != nil {
+	if p.anchors != nil {
+		walked := p.rivals().checkNoWalkAbove(p.path) // Before the look at the last ones, which any walk that has ended has taken.
+		if err := p.checkAnchors(); err != nil || walked != nil {
 			return err
 		}
 	}
-	n.parent = fresh
+	p.anchors = fresh
 	return nil
 }
 
-func (n *renaming) findWitnesses(directory blob.Ref) (fresh witnesses, _ error) {
-	ctx, release := n.life.Step()
+func (p *sameParent) findAnchors(directory blob.Ref) (fresh []anchor, _ error) {
+	ctx, release := p.life.Step()
 	defer release()
 	now, err := lookUp(ctx, directory)
 	if err == nil && now.hasBlob() {
-		return witnesses{{directory, now.Created}}, nil
+		return []anchor{{directory, now.Created}}, nil
 	}
 	listing := &blob.Listing{Prefix: directory.Name + "/", Limit: walkBatch}
 	for progress := blob.Paused; err == nil && now.implicit && progress == blob.Paused && len(fresh) < walkBatch; {
 		progress, err = directory.Container.List(ctx, listing, func(e *blob.Entry) {
-			fresh = append(fresh, witness{blob.Ref{Container: directory.Container, Name: string(e.Name)}, e.Created})
+			fresh = append(fresh, anchor{blob.Ref{Container: directory.Container, Name: string(e.Name)}, e.Created})
 		})
 	}
 	if err == nil && fresh == nil {
@@ -63,33 +64,33 @@ func (n *renaming) findWitnesses(directory blob.Ref) (fresh witnesses, _ error) 
 	return fresh, asUnapplied(err)
 }
 
-// checkWitnesses begins with the last, since files are more often taken from the front.
-func (n *renaming) checkWitnesses() error {
-	for _, w := range slices.Backward(n.parent) {
-		ctx, release := n.life.Step()
-		status, err := w.path.Stat(ctx, 0, blob.Conditions{})
+// checkAnchors begins with the last, since files are more often taken from the front.
+func (p *sameParent) checkAnchors() error {
+	for _, a := range slices.Backward(p.anchors) {
+		ctx, release := p.life.Step()
+		status, err := a.path.Stat(ctx, 0, blob.Conditions{})
 		release()
-		if !isMissing(err) && (err != nil || status.Created == w.created) {
+		if !isMissing(err) && (err != nil || status.Created == a.created) {
 			return asUnapplied(err)
 		}
 	}
-	return errLaterParent
+	return rest.Fail(blob.WrittenSince, "")
 }
 
-// withinSameParent surrounds the last step. While it has the directory's lock, no other request can begin to take that away.
-func (n *renaming) withinSameParent(commit func() error) error {
-	parent, nested := parentOf(n.path)
+// around is for the last step. While it has the directory's lock, no other request can begin to take that away.
+func (p *sameParent) around(commit func() error) error {
+	parent, nested := parentOf(p.path)
 	if !nested {
 		return commit()
 	}
-	return n.withSoleLock(parent, func(*intentLock) error {
-		switch now, err := lookUp(n.life.Context(), parent); {
+	return p.withSoleLock(parent, func(*intentLock) error {
+		switch now, err := lookUp(p.life.Context(), parent); {
 		case err != nil:
 			return asUnapplied(err)
 		case now.kind == absent:
 			return errNoParent
-		case n.parent != nil:
-			if err := n.checkWitnesses(); err != nil {
+		case p.anchors != nil:
+			if err := p.checkAnchors(); err != nil {
 				return err
 			}
 		}

@@ -122,7 +122,8 @@ func (c *Client) ask(now time.Time) (proof int64, err error) {
 		return 0, err
 	}
 	var acknowledged int64
-	if p.proof, acknowledged = c.origin.Delivered(); acknowledged < p.proof {
+	p.proof, acknowledged = c.origin.Delivered()
+	if acknowledged < p.proof {
 		err = c.sendEarly() // A receiver may put off acknowledging one segment, but not two.
 	}
 	return p.proof, err
