@@ -10,6 +10,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/tools/chaos/check"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -44,7 +45,8 @@ func TestNodesWhoseLogsAreBlockedServeFailOverAndStop(t *testing.T) {
 	c.Kill(owner)
 	killedAt, clients := time.Now(), c.ClientsVia(other, cluster.NoRetries)
 	c.Await("writes to succeed", func() error { return expect(writeToEach(t.Context(), clients), allOK) })
-	if took := time.Since(killedAt); took > check.MaxGap {
+	took := time.Since(killedAt)
+	if margin.Note(t, "the time until the range was served", took, check.MaxGap); took > check.MaxGap {
 		t.Errorf("the range was served again only after %s", took)
 	}
 	c.Terminate(other)

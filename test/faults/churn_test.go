@@ -16,6 +16,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/stream"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -96,6 +97,9 @@ func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 		must.Succeed(t, err)
 		used, journals := diskUse(c)
 		t.Logf("after pass %d the disks hold %d MiB, %d of them in journals", pass, used>>20, journals>>20)
+		if pass >= passesToLevelOff {
+			margin.Note(t, "the disks' use in MiB", used>>20, bound>>20)
+		}
 		if pass >= passesToLevelOff && used > bound {
 			t.Errorf("that is more than %d MiB", bound>>20)
 		}

@@ -17,6 +17,7 @@ import (
 	"strake/internal/tools/chaos/check"
 	"strake/internal/tools/chaos/nemesis"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -130,7 +131,8 @@ func TestAnIdleOwnerThatOnlyTheManagersCanReach(t *testing.T) {
 	cutAt, clients := time.Now(), c.ClientsVia(others[0], cluster.NoRetries)
 	c.AwaitStatus("another owner", func(s *admin.Status) bool { return s.Serving() && s.Node(owner.ID).Ranges == 0 })
 	c.Await("writes to succeed", func() error { return expect(writeToEach(t.Context(), clients), allOK) })
-	if took := time.Since(cutAt); took > check.MaxGap {
+	took := time.Since(cutAt)
+	if margin.Note(t, "the time until the range was served", took, check.MaxGap); took > check.MaxGap {
 		t.Errorf("the range was served again only after %s", took)
 	}
 }
@@ -159,7 +161,7 @@ func TestALeaderThatOnlyItsOwnRackCanReach(t *testing.T) {
 	c.AwaitStatus("another owner", func(s *admin.Status) bool { return s.Serving() && s.Node(neighbour).Ranges == 0 })
 	c.Await("writes to succeed", func() error { return expect(writeToEach(t.Context(), clients), allOK) })
 	took := time.Since(cutAt)
-	if t.Logf("the range was served again after %s", took); took > check.MaxGap {
+	if margin.Note(t, "the time until the range was served", took, check.MaxGap); took > check.MaxGap {
 		t.Error("that is too long")
 	}
 }
@@ -182,7 +184,7 @@ func TestALeaderWhoseOwnCallsAreDropped(t *testing.T) {
 	c.AwaitStatus("another leader", func(s *admin.Status) bool { return s.Leaders.PartitionManager != leader && s.Serving() })
 	c.Await("writes to succeed", func() error { return expect(writeToEach(t.Context(), clients), allOK) })
 	took := time.Since(cutAt)
-	if t.Logf("the range was served again after %s", took); took > check.MaxGap {
+	if margin.Note(t, "the time until the range was served", took, check.MaxGap); took > check.MaxGap {
 		t.Error("that is too long")
 	}
 }

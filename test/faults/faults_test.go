@@ -23,8 +23,10 @@ import (
 	"strake/internal/local"
 	"strake/internal/node"
 	"strake/internal/tools/chaos"
+	"strake/internal/tools/chaos/check"
 	"strake/internal/tools/chaos/nemesis"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -78,6 +80,9 @@ func (tr *trial) finish() *chaos.Report {
 	var printed strings.Builder
 	report.Print(&printed)
 	tr.t.Log(printed.String())
+	if len(report.Gaps) > 0 {
+		margin.Note(tr.t, "the longest gap in seconds", report.Gaps[0].Seconds, check.MaxGap.Seconds())
+	}
 	if !report.Passed {
 		tr.t.Error("not every check passed")
 		slowest, err := tr.Cluster.Run("trace", "--slowest", "--slower-than", "7s")

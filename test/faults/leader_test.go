@@ -11,6 +11,7 @@ import (
 	"strake/internal/tools/chaos/check"
 	"strake/internal/tools/chaos/nemesis"
 	"strake/test/cluster"
+	"strake/test/margin"
 )
 
 // spoilLinks applies link, as the victim sees it, to all traffic between it and the others, Raft's included.
@@ -57,7 +58,7 @@ func TestALeaderBehindABadLinkGivesWay(t *testing.T) {
 		began := time.Now()
 		c.AwaitStatus("another leader", func(s *admin.Status) bool { return s.Leaders.PartitionManager != leader.ID })
 		took := time.Since(began)
-		if t.Logf("%s: another coordinator led after %s", tc.name, took); took > check.MaxGap {
+		if margin.Note(t, tc.name+": the time until another coordinator led", took, check.MaxGap); took > check.MaxGap {
 			t.Error("that is too long")
 		}
 		tr.carryOn(time.Second)

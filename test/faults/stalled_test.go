@@ -17,6 +17,7 @@ import (
 	"strake/internal/tools/chaos/check"
 	"strake/internal/tools/chaos/nemesis"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -68,7 +69,8 @@ func TestStalledOwner(t *testing.T) {
 		_, err := elsewhere.UpsertEntity(t.Context(), parcel("new"), nil)
 		return err
 	})
-	if took := time.Since(cutAt); took > check.MaxGap {
+	took := time.Since(cutAt)
+	if margin.Note(t, "the time until the range was served", took, check.MaxGap); took > check.MaxGap {
 		t.Errorf("the range was served again only after %s", took)
 	}
 	after := c.Locate("table", "parcels", "depot")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"strake/internal/rpc"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -102,7 +103,7 @@ func servedPromptly(t *testing.T, what string, call func() error) {
 	slices.Sort(waits)
 	longest := waits[len(waits)-1]
 	t.Logf("%s: %d calls, median %v, longest %v", what, len(waits), waits[len(waits)/2], longest)
-	if longest > maxWait {
+	if margin.Note(t, what, longest, maxWait); longest > maxWait {
 		t.Errorf("%s: a call took %v", what, longest)
 	}
 }

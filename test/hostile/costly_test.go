@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -75,7 +76,7 @@ func TestAnswersThatAnonymousCallersLeaveUnreadHarmNobody(t *testing.T) {
 		}
 	}
 	growth := peakMiB(t, pid) - before
-	t.Logf("+%d MiB", growth)
+	margin.Note(t, "the growth in MiB", growth, 2*maxGrowthMiB)
 	if growth > 2*maxGrowthMiB {
 		t.Errorf("the node grew by %d MiB", growth)
 	}

@@ -18,6 +18,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/rpc"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -82,7 +83,8 @@ func TestEveryPortWithstandsAbuse(t *testing.T) {
 			withdraw()
 			t.Logf("%s, %s: +%d MiB", port.name, attack.name, peakMiB(t, pid)-before)
 		}
-		if growth := peakMiB(t, pid) - before; growth > maxGrowthMiB {
+		growth := peakMiB(t, pid) - before
+		if margin.Note(t, "the growth in MiB", growth, maxGrowthMiB); growth > maxGrowthMiB {
 			t.Errorf("the %s port made its node grow by %d MiB", port.name, growth)
 		}
 	}
@@ -135,7 +137,7 @@ func TestStrangersCannotUseUpAFrontEndsConnections(t *testing.T) {
 	_, err := c.ClientsVia(n.ID, cluster.NoRetries).Blobs.CreateContainer(t.Context(), "served", nil)
 	must.Succeed(t, err)
 	growth := peakMiB(t, c.PID(n.ID)) - before
-	t.Logf("+%d MiB", growth)
+	margin.Note(t, "the growth in MiB", growth, maxGrowthMiB)
 	if growth > maxGrowthMiB {
 		t.Errorf("the node grew by %d MiB", growth)
 	}

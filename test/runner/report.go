@@ -93,8 +93,9 @@ func (r *report) close(results []*result, planned int) bool {
 	if outcomes, err := os.ReadFile(filepath.Join(r.logs, knownBugsFile)); err == nil {
 		fmt.Fprint(r.out, "\n", oneOfEachOutcome(string(outcomes)))
 	}
-	fmt.Fprintln(r.out)
 	passed, failed, skipped := tally(results)
+	r.printMargins(passed)
+	fmt.Fprintln(r.out)
 	for _, result := range skipped {
 		fmt.Fprintln(r.out, "SKIP", result)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/test/known"
+	"strake/test/margin"
 )
 
 func TestWritesAreServedInTimeThoughARackIsLostFromBusyLinks(t *testing.T) {
@@ -54,7 +55,8 @@ func TestRangesThatHavePiledUpOnOneNodeAreServedInTime(t *testing.T) {
 			if time.Sleep(time.Second); dies {
 				owner.kill()
 			}
-			if must(0, load()); longest > maxGap {
+			must(0, load())
+			if margin.Note(c.T, "the longest wait", longest, maxGap); longest > maxGap {
 				c.Errorf("a write waited for %v", longest)
 			}
 		})

@@ -18,6 +18,7 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/test/known"
+	"strake/test/margin"
 )
 
 // slowLeader delays all the leader's links each way, and so its commits, until the returned function is called.
@@ -359,7 +360,8 @@ func TestAFailoverEndsInTimeThoughEveryLeaderIsVerySlow(t *testing.T) {
 
 func TestAFailoverEndsInTimeThoughTheLeaderIsNearlyASecondAway(t *testing.T) {
 	scenario(t, 5, func(c *cluster) {
-		if gap := c.failOverUnder(900 * time.Millisecond); gap > maxGap {
+		gap := c.failOverUnder(900 * time.Millisecond)
+		if margin.Note(c.T, "the gap", gap, maxGap); gap > maxGap {
 			c.Errorf("a gap of %v", gap)
 		}
 	})
@@ -392,7 +394,8 @@ func TestAFailoverUnderAVerySlowLeaderPassesOverServersThatLackTheTime(t *testin
 		}
 		owner.kill()
 		gap := c.longestGap(2 * maxGap)
-		if failovers, admitted := c.failovers(c.rangeOf(ledgerKey(0)).ID), maxGap+2*time.Second; failovers != 1 || gap > admitted {
+		failovers, admitted := c.failovers(c.rangeOf(ledgerKey(0)).ID), maxGap+2*time.Second
+		if margin.Note(c.T, "the gap", gap, admitted); failovers != 1 || gap > admitted {
 			c.Errorf("a gap of %v and %d failovers", gap, failovers)
 		}
 		var symptom error
@@ -411,6 +414,7 @@ func TestANewLeaderThatIsNearlyASecondAwayEndsAFailoverAtItsFirstAttempt(t *test
 		scenario(t, 5, func(c *cluster) {
 			var gap time.Duration
 			c.leadRoundFor(terms*shortTerm, func() { gap = c.longestGap(4 * maxGap) })
+			margin.Note(c.T, "the gap", gap, terms*shortTerm+oneAttempt)
 			if failovers := c.failovers(c.rangeOf(ledgerKey(0)).ID); failovers != 1 || gap > terms*shortTerm+oneAttempt {
 				c.Errorf("after %d changes of leader, a gap of %v and %d failovers", terms, gap, failovers)
 			}

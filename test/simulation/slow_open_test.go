@@ -11,6 +11,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/wait"
 	"strake/internal/wire"
+	"strake/test/margin"
 )
 
 const largeRowBytes = 400_000
@@ -126,6 +127,7 @@ func TestABulkLoadOnVeryNarrowLinksNeverStopsItsRangeForLong(t *testing.T) {
 		stop()
 		c.node(c.rangeOf(ledgerKey(0)).Owner.ID).kill()
 		after := c.longestGap(30 * time.Second)
+		margin.Note(c.T, "the gap", max(loaded, after), maxGap)
 		if clients.Wait(); max(loaded, after) > maxGap {
 			c.Errorf("a gap of %v under the load, and of %v at the failover", loaded, after)
 		}

@@ -27,6 +27,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -75,6 +76,7 @@ func TestNoCrowdTakesANodePastTwiceItsMemory(t *testing.T) {
 			cancel()
 			crowd.Wait()
 			t.Logf("the peak was %d MiB, and %d callers were served", peak, served.Load())
+			margin.Note(t, "the peak in MiB", peak, 2*budgetMiB)
 			if peak > 2*budgetMiB || served.Load() < tc.least {
 				t.Errorf("a node with a budget of %d MiB took %d, and %d callers were served", budgetMiB, peak, served.Load())
 			}

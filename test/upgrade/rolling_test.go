@@ -20,8 +20,10 @@ import (
 	"strake/internal/format"
 	"strake/internal/local"
 	"strake/internal/tools/chaos"
+	"strake/internal/tools/chaos/check"
 	"strake/internal/tools/chaos/nemesis"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -68,6 +70,9 @@ func (tr *trial) check() {
 	var printed strings.Builder
 	report.Print(&printed)
 	tr.t.Log(printed.String())
+	if len(report.Gaps) > 0 {
+		margin.Note(tr.t, "the longest gap in seconds", report.Gaps[0].Seconds, check.MaxGap.Seconds())
+	}
 	if !report.Passed {
 		tr.t.Error("not every check passed")
 	}
