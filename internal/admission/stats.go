@@ -55,3 +55,8 @@ func (c *Controller) Stats() []Stats {
 	defer c.ledger.mu.Unlock()
 	return slices.Clone(c.ledger.all)
 }
+
+// Record counts a wait that some other queue has imposed. The verdict is nil if the work was then admitted.
+func (c *Controller) Record(resource string, work *Work, waited time.Duration, verdict error) {
+	c.ledger.record(resource, work, waited, verdict)
+}

@@ -38,6 +38,7 @@ func (e *executor) Execute(ctx context.Context, command *partition.Command, requ
 	state := rest.StateOf(ctx)
 	if state != nil {
 		request.Anonymous, request.Trace, carried.From = state.Tenant == "", state.Trace, state.Credentials
+		request.Finishing = state.Finishing
 	}
 	room, creation := e.replySizes.makeRoom(state, command, &request), e.auth.NewCreation()
 	for again := true; again; {

@@ -23,7 +23,7 @@ func (c *Command) Class(requestBytes int) credit.Class {
 // Claim says whose the request is, so that credit is shared fairly. All anonymous callers are one tenant.
 func (r *Request) Claim(since, deadline time.Duration) credit.Claim {
 	boundary := keys.Boundary(r.Key)
-	claim := credit.Claim{Key: xxhash.Sum64(boundary), Size: r.Size(), Since: since, Deadline: deadline}
+	claim := credit.Claim{Key: xxhash.Sum64(boundary), Size: r.Size(), Since: since, Deadline: deadline, Finishing: r.Finishing}
 	if !r.Anonymous {
 		claim.Tenant = xxhash.Sum64(keys.Tenant(boundary))
 	}

@@ -54,6 +54,7 @@ const (
 	flagAnonymous   = 1 << 0
 	flagCredentials = 1 << 1 // They follow the guard.
 	flagDemand      = 1 << 3 // It follows the credentials.
+	flagFinishing   = 1 << 4 // A release that does not know it loses only the order.
 )
 
 func (e *Envelope) flags() (flags byte) {
@@ -65,6 +66,9 @@ func (e *Envelope) flags() (flags byte) {
 	}
 	if e.Demand.Router != 0 {
 		flags |= flagDemand
+	}
+	if e.Request.Finishing {
+		flags |= flagFinishing
 	}
 	return flags
 }
@@ -97,6 +101,7 @@ func (e *Envelope) Parse(body []byte) (err error) {
 	e.Attempt, e.Reservation, e.Demand = readAttempt(&r), Reservation(r.Uint()), credit.Demand{}
 	flags := r.Byte()
 	e.Request = Request{Anonymous: flags&flagAnonymous != 0, Key: r.Bytes(), Guard: e.Request.Guard, Credentials: e.Request.Credentials[:0]}
+	e.Request.Finishing = flags&flagFinishing != 0
 	e.Request.Guard.read(&r)
 	if flags&flagCredentials != 0 {
 		if e.Request.Credentials, err = readCredentials(&r, e.Request.Credentials); err != nil {

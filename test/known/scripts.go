@@ -22,7 +22,6 @@ var Scripts = []Script{
 	{Path: "calls/full-disk-stops-leaderless-writes.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 
-	{Path: "capacity/crowd-completes-no-upload.py", Long: true},
 	{Path: "capacity/crowd-overflows-accept-queue.py", Long: true},
 	{Path: "capacity/deleted-table-stays-charged.py", Long: true},
 	{Path: "capacity/emptied-account-stays-over-quota.py", Long: true},

@@ -2,11 +2,8 @@ package blob
 
 import (
 	"context"
-	"crypto/rand"
 	"io"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"strake/internal/admission"
 	"strake/internal/buffer"
@@ -33,7 +30,7 @@ const (
 //
 // A chunk begins with the least that it may hold. So one that holds more can end at any byte, and give its memory to others.
 type chunker struct {
-	transfer *httpd.Transfer // Nil if the request has reserved all that it needs.
+	transfer *httpd.LongUpload // Nil if the request has reserved all that it needs.
 	length   int64
 	began    time.Time
 }
@@ -112,36 +109,10 @@ func (k *chunker) mustYield(held int64, since time.Time) bool {
 	return k.transfer != nil && held > k.fairBytes()*5/4 && time.Since(since) > chunkFillTime
 }
 
-// sender sends an upload's chunks ahead of the command that commits them.
-type sender struct {
-	ref      blob.Ref
-	uploadID string
-	transfer *httpd.Transfer // As in chunker.
-	contexts func() context.Context
-	group    *errgroup.Group
-	failed   context.Context
-}
-
-func newSender(c *call, transfer *httpd.Transfer) *sender {
-	s := &sender{ref: c.ref, uploadID: rand.Text(), transfer: transfer, contexts: c.r.ChunkContexts()}
-	s.group, s.failed = errgroup.WithContext(context.Background())
-	s.group.SetLimit(chunksInFlight)
-	return s
-}
-
-// send takes over a chunk and its memory. It fails if any chunk has failed so far.
-func (s *sender) send(offset int64, chunk []byte, memory admission.Permit) error {
-	s.group.Go(func() (err error) {
-		defer httpd.ContainPanic(&err)
-		defer memory.Release()
-		if s.transfer != nil {
-			turn, err := s.transfer.AwaitTurnToForward(s.failed, int64(len(chunk)))
-			if err != nil {
-				return err
-			}
-			defer turn.Release()
-		}
-		return s.ref.Upload(s.contexts, s.uploadID, offset, chunk)
-	})
-	return context.Cause(s.failed)
+// forward counts a chunk as being on its way to its owner, until stored is called.
+func (k *chunker) forward(offset int64, chunk []byte) (stored func()) {
+	if k.transfer == nil {
+		return func() {}
+	}
+	return k.transfer.Forward(int64(len(chunk)), offset+int64(len(chunk)) == k.length)
 }

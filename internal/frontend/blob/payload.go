@@ -10,6 +10,7 @@ import (
 	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
+	"strake/internal/rpc"
 )
 
 const (
@@ -98,20 +99,24 @@ func (c *call) receive(p *payload, commit func(blob.Body) error) error {
 }
 
 // takeIn is receive without the answer.
-func takeIn(c *call, p *payload, commit func(blob.Body) error) error {
+func takeIn(c *call, p *payload, commit func(blob.Body) error) (err error) {
 	if p.length > unreservedBytes {
 		c.r.TakeTurnsInRange(blob.RangeStart(c.ref))
 	}
 	chunks := chunker{length: p.length}
 	if p.length > maxWholeBytes && p.source == nil && !p.whole {
-		chunks.transfer, chunks.began = c.r.BeginTransfer(), time.Now()
-		defer chunks.transfer.End()
+		if chunks.transfer, err = c.r.BeginUpload(min(p.length, blob.ChunkBytes)); err != nil {
+			return err
+		}
+		chunks.began = time.Now()
+		defer func() { chunks.transfer.End(rpc.CodeOf(err) == rpc.Busy || rpc.CodeOf(err) == rpc.Unavailable) }()
 	} else if err := c.r.Reserve(receiveBytes(p.length)); err != nil {
 		return err
 	}
 	body, memory, err := c.upload(p, &chunks)
 	defer memory.Release()
 	if err == nil {
+		defer chunks.forward(body.Uploaded, body.Last)()
 		err = c.finish(p, body, commit)
 	}
 	if err != nil && body.Uploaded > 0 {
@@ -129,7 +134,7 @@ func (c *call) upload(p *payload, chunks *chunker) (body blob.Body, memory admis
 			break
 		}
 		if ahead == nil {
-			ahead = newSender(c, chunks.transfer)
+			ahead = newSender(c, chunks)
 		}
 		err = ahead.send(body.Uploaded, body.Last, memory)
 		body, memory = blob.Body{UploadID: ahead.uploadID, Uploaded: body.Len()}, admission.Permit{}
@@ -153,7 +158,7 @@ func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) 
 	case body.Uploaded == 0: // What is read of a long source, or of one outside, counts as arriving.
 		c.r.RenewFromArrival()
 	default:
-		c.r.Renew()
+		rest.StateOf(c.r.Renew()).Finishing = true
 	}
 	return commit(body)
 }

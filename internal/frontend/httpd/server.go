@@ -37,7 +37,7 @@ const (
 	// to owners may take three sixteenths. Each has a least size, so that the largest request fits beside others.
 	minTransferBytes, minAnswerBytes, minForwardedBytes = 20 << 20, 16 << 20, 12 << 20
 
-	// However much memory there is, long heads take at most this. So do the chunks and batches that are on their way to owners.
+	// However much memory there is, long heads take at most this. So do the batches that are on their way to owners.
 	maxHeadsBytes, maxForwardedBytes = 128 << 20, 192 << 20
 
 	// timeLimit leaves some of a request's ten seconds for sending the answer.
@@ -65,6 +65,7 @@ type Server struct {
 	requests, heads, transfers, forwarded, answers *admission.Pool
 
 	helpers       *Helpers
+	uploads       *gate
 	longTransfers atomic.Int64
 	gatherings    atomic.Int32 // Of TLS records.
 }
@@ -84,6 +85,7 @@ func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Control
 		transfers:   controller.NewPool("transfers", transferBytes),
 		forwarded:   controller.NewPool("forwarded", min(max(memoryBytes/16*3, minForwardedBytes), maxForwardedBytes)),
 		answers:     controller.NewPool("answers", answerBytes),
+		uploads:     newGate(transferBytes / 2),
 	}
 }
 

@@ -2,13 +2,9 @@ package httpd
 
 import (
 	"context"
-	"time"
 
 	"strake/internal/admission"
 )
-
-// maxForwardWait is how long a part of an upload waits for its turn to be sent on. A refusal wastes all the parts before it.
-const maxForwardWait = time.Minute
 
 // Transfer is a long upload or download. Its client sets its pace, so it claims memory for one part at a time,
 // and its parts shrink as more transfers are under way. Any goroutine may use it.
@@ -51,14 +47,6 @@ func (t *Transfer) Acquire(ctx context.Context, bytes int64) (admission.Permit, 
 // AcquireIfFree is Acquire without the wait.
 func (t *Transfer) AcquireIfFree(bytes int64) (admission.Permit, bool) {
 	return t.server.transfers.AcquireIfFree(t.costing(bytes))
-}
-
-// AwaitTurnToForward waits until a part of an upload may be sent to its owner. A front-end with much memory would
-// otherwise send more than the owners can store in time, and every upload would fail halfway.
-func (t *Transfer) AwaitTurnToForward(ctx context.Context, bytes int64) (admission.Permit, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxForwardWait)
-	defer cancel()
-	return t.server.forwarded.Acquire(ctx, t.costing(bytes))
 }
 
 func (t *Transfer) costing(bytes int64) admission.Work {

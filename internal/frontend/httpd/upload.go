@@ -23,6 +23,7 @@ type upload struct {
 	timeout  timeout
 	pace     pace
 	guards   *guards
+	long     *LongUpload   // Nil unless the body is one.
 	waited   time.Duration // For the client.
 	failure  error         // It is final, since where the body ends is no longer known.
 }
@@ -43,7 +44,9 @@ func (u *upload) Read(b []byte) (n int, err error) {
 		}
 	default:
 		began := time.Now()
+		u.long.beforeRead(u.received, u.waited)
 		n, err = u.timeout.transfer(u.conn.SetReadDeadline, u.stream.Read, b)
+		u.long.afterRead()
 		u.waited += time.Since(began)
 		u.pace.count(n)
 		u.failure = u.guards.recheck()

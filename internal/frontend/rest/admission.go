@@ -1,6 +1,10 @@
 package rest
 
-import "strings"
+import (
+	"strings"
+
+	"strake/internal/frontend/httpd"
+)
 
 // MarkSigned is for whoever has found the request's signature good. Its account then pays for it.
 func (r *Request) MarkSigned() {
@@ -35,6 +39,11 @@ func (r *Request) TakeTurnsInRange(start []byte) {
 	if r.parent == nil && r.exchange != nil {
 		r.exchange.TakeTurnsAs(start, flowOf(r.Service, r.Path))
 	}
+}
+
+// BeginUpload is httpd.Exchange.BeginUpload.
+func (r *Request) BeginUpload(chunkBytes int64) (*httpd.LongUpload, error) {
+	return r.exchange.BeginUpload(chunkBytes)
 }
 
 // flowOf is the part of a path that names one blob, one queue or one partition key, if there is any.

@@ -22,6 +22,7 @@ type State struct {
 	Memory      *httpd.Reservation // For the replies and the answer. It is nil whenever Client is.
 	Credentials *credential.Set    // Those that have admitted the request.
 	Trace       *trace.Request     // Where its time has gone.
+	Finishing   bool               // As in partition.Request.
 
 	loopHandle loop.Handle
 	id         [GUIDBytes]byte // The memory of Request.ID, which is so fetched with the rest.

@@ -23,7 +23,8 @@ const (
 	// uploadLife is how long an upload outlives its latest chunk.
 	uploadLife = 15 * time.Minute
 
-	maxChunkAttempts = 3
+	// MaxChunkAttempts is how often a chunk is sent to a range that fails.
+	MaxChunkAttempts = 3
 )
 
 // Body is the bytes of one request. A short one is only Last. Of a long one,
@@ -47,11 +48,19 @@ func (d *Body) code(c *codec) {
 // Upload sends the chunk at offset in a long body. Chunks may go in any order,
 // and any number of times, so it tries again rather than waste all that has
 // been sent. Each attempt gets a context of its own. The caller gives up chunk, which may be recycled.
-func (r Ref) Upload(attempt func() context.Context, uploadID string, offset int64, chunk []byte) (err error) {
-	for range maxChunkAttempts {
+func (r Ref) Upload(attempt func() context.Context, uploadID string, offset int64, chunk []byte) error {
+	return r.UploadWhile(attempt, func(failures int, _ error) bool { return failures < MaxChunkAttempts }, uploadID, offset, chunk)
+}
+
+// UploadWhile is Upload for a caller that decides after each failure whether to try again.
+func (r Ref) UploadWhile(attempt func() context.Context, again func(failures int, latest error) bool, uploadID string, offset int64, chunk []byte) (err error) {
+	for failures := 1; ; failures++ {
 		err = r.call(attempt(), uploadCommand, &uploadArgs{Body{UploadID: uploadID, Uploaded: offset}, r.carriedID != ""}, chunk, &none{})
 		if _, refused := errors.AsType[*partition.Refusal](err); err == nil || refused {
 			return err
+		}
+		if !again(failures, err) {
+			break
 		}
 		chunk = bytes.Clone(chunk) // The attempt that failed may still be on its way out.
 	}

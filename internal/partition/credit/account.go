@@ -47,7 +47,7 @@ type Account struct {
 
 	// Only the account of Uploads uses these.
 	crowd crowd
-	turns keptTurns
+	turns KeptTurns
 	pace  pace
 }
 
@@ -113,7 +113,7 @@ func (a *Account) sweep(now time.Duration) {
 		return
 	}
 	a.sweptAt, a.backlogBytes = now, 0
-	a.turns.forgetOld(now)
+	a.turns.ForgetOld(now)
 	maps.DeleteFunc(a.backlogs, func(_ uint32, b backlog) bool { return now-b.reportedAt > backlogLife })
 	for _, b := range a.backlogs {
 		a.backlogBytes += b.bytes

@@ -73,7 +73,7 @@ func (b *Budget) NewAccounts() *Accounts {
 		accounts[class].limit.unloaded = serviceTolerance // The first answer brings this down. From zero it could not rise.
 	}
 	accounts[LongReads].limit.bytes = b.limit.most
-	accounts[Uploads].turns = keptTurns{}
+	accounts[Uploads].turns = KeptTurns{}
 	return accounts
 }
 
@@ -134,10 +134,9 @@ func (b *Budget) Enter(c *Claim, a *Account, d Demand, now time.Duration) Verdic
 	if b.heldBytes > b.limit.most && a.heldBytes > b.limit.most/int64(2*b.waitingAccounts) {
 		return Refused
 	}
-	c.Since = now - a.headStart(d.Age, now)
-	a.turns.resume(c)
-	if a.pace.isKnown(now) && a.isTooLate(c, now+a.pace.timeToServe(b.queue.aheadByAge(c))) {
-		a.turns.keep(c, now) // While it waited in vain, its body would hold memory that uploads to other ranges need.
+	c.Since = a.turns.Resume(c.Key, now-a.headStart(d.Age, now))
+	if !c.Finishing && a.pace.isKnown(now) && a.isTooLate(c, now+a.pace.timeToServe(b.queue.aheadByAge(c))) {
+		a.turns.Keep(c.Key, c.Since, now) // While it waited in vain, its body would hold memory that uploads to other ranges need.
 		return Refused
 	}
 	a.heldBytes, b.heldBytes = a.heldBytes+c.heldBytes(), b.heldBytes+c.heldBytes()
@@ -244,7 +243,7 @@ func (b *Budget) expire(c *Claim, now time.Duration) {
 	b.queue.remove(c)
 	b.noteDequeued(c, now)
 	if c.account.class == Uploads {
-		c.account.turns.keep(c, now)
+		c.account.turns.Keep(c.Key, c.Since, now)
 	}
 }
 

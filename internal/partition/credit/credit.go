@@ -14,7 +14,7 @@
 //  3. A window or an account with nothing in flight admits a claim of any size.
 //  4. An account that holds little is admitted whatever the others hold, so a stalled range delays only itself.
 //  5. Tenants that wait get equal shares of bytes. A tenant's oldest request goes first, but a hot partition key takes turns with the rest.
-//  6. An upload that its owner cannot serve in time keeps its place for a retry.
+//  6. An upload that its owner cannot serve in time keeps its place for a retry. One that is partly stored goes before those that are not.
 package credit
 
 import (
@@ -71,6 +71,7 @@ type Claim struct {
 	Deadline    time.Duration
 	Local       bool // Its router is in the owner's process.
 	Asks        bool // Its body is still at the router.
+	Finishing   bool // Its refusal would waste what is stored of an upload, so it goes first.
 	Waiter      any  // For the user, to find the request when its turn comes.
 
 	// ColdFor is how long its command has waited for tables that were not cached. It may be set until the claim leaves.

@@ -1,7 +1,6 @@
 package credit
 
 import (
-	"maps"
 	"math"
 	"time"
 )
@@ -13,9 +12,6 @@ const (
 
 	// More uploads at a time are of no use once each takes this many times as long.
 	maxCrowdSlowdown = 1.4
-
-	// The places in the queue of so many uploads are kept, for as long as Azure's SDKs may pause before a retry.
-	maxKeptTurns, keptTurnLife = 4096, 2 * time.Minute
 )
 
 // crowd finds how many of an account's uploads are admitted whatever the limits say. The limits go by delays of milliseconds,
@@ -49,27 +45,4 @@ func (k *crowd) noteServed(c *Claim, took time.Duration, most float64) {
 		change = min(change, 1-maxCrowdSlowdown)
 	}
 	k.places = min(max(k.places+step*change, 0), most)
-}
-
-// keptTurns remembers since when uploads have waited that could not be admitted by their deadlines, by partition key.
-// A retry goes on from there. At the back of a queue that is longer than a deadline, it could lose any number of times.
-type keptTurns map[uint64]keptTurn
-
-type keptTurn struct{ since, keptAt time.Duration }
-
-func (t keptTurns) keep(c *Claim, now time.Duration) {
-	if len(t) < maxKeptTurns {
-		t[c.Key] = keptTurn{c.Since, now}
-	}
-}
-
-func (t keptTurns) resume(c *Claim) {
-	if kept, found := t[c.Key]; found {
-		delete(t, c.Key)
-		c.Since = min(c.Since, kept.since)
-	}
-}
-
-func (t keptTurns) forgetOld(now time.Duration) {
-	maps.DeleteFunc(t, func(_ uint64, kept keptTurn) bool { return now-kept.keptAt > keptTurnLife })
 }

@@ -124,6 +124,23 @@ func TestFewUploadsOfACrowdWaitInVain(t *testing.T) {
 	})
 }
 
+func TestAnUploadThatIsPartlyStoredPassesACrowd(t *testing.T) {
+	forEachWorld(t, func(w *world, l *load) string {
+		w.startUploaders(l, 256)
+		w.run(3 * timeout)
+		finishing := *l
+		finishing.waits, finishing.refused, finishing.expired = nil, 0, 0
+		r := w.newRequest(&finishing)
+		r.atRouter.Finishing = true
+		w.enter(r)
+		w.run(timeout)
+		if len(finishing.waits) == 0 || finishing.longestWait().Seconds()*w.capacity(l) > 8 {
+			return fmt.Sprintf("it waited for %v, where %.1f are served in a second", finishing.waits, w.capacity(l))
+		}
+		return ""
+	})
+}
+
 func TestFewUploadsAskAnOwnerThatHasFailed(t *testing.T) {
 	w, admitted := NewWindow(Uploads), 0
 	w.Hear(NewGrant(0, true), true, time.Minute)

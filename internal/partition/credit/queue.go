@@ -2,12 +2,16 @@ package credit
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 )
 
 // A partition key is hot if it has this fraction of its line's claims, and too many for that to be chance.
 const hotKeyDivisor, minHotClaims = 32, 4
+
+// never is before every time and every rank.
+const never time.Duration = math.MinInt64
 
 // queue holds the claims that wait. Tenants share it by start-time fair queueing of bytes, and so do a tenant's
 // accounts. Within an account the oldest claim goes first, but the wait for a hot partition key counts only from when that
@@ -41,14 +45,20 @@ type tenant struct {
 type keyQueue struct {
 	line     *line
 	claims   indexedHeap[*Claim]
-	servedAt time.Duration // Zero unless it was hot then.
+	servedAt time.Duration // It is never unless the key was hot then.
 	index    int           // In line.turns.
 }
 
-func (k *keyQueue) rank() time.Duration { return max(k.servedAt, k.claims[0].Since) }
+func (k *keyQueue) rank() time.Duration { return max(k.servedAt, k.claims[0].rank()) }
 func (k *keyQueue) setIndex(i int)      { k.index = i }
-func (c *Claim) rank() time.Duration    { return c.Since }
 func (c *Claim) setIndex(i int)         { c.index = i }
+
+func (c *Claim) rank() time.Duration {
+	if c.Finishing {
+		return c.Since + math.MinInt64/2
+	}
+	return c.Since
+}
 
 func (l *line) first() *Claim { return l.turns[0].claims[0] }
 
@@ -85,7 +95,7 @@ func (q *queue) push(c *Claim) {
 	}
 	k, known := l.byKey[c.Key]
 	if !known {
-		k = &keyQueue{line: l}
+		k = &keyQueue{line: l, servedAt: never}
 		l.byKey[c.Key] = k
 	}
 	c.waiting = k
@@ -121,7 +131,7 @@ func (q *queue) take(c *Claim, cost int64, now time.Duration) {
 	t := l.tenant
 	q.served, t.served = max(q.served, t.start), max(t.served, l.start)
 	t.start, l.start = q.served+cost, t.served+cost
-	c.waiting.servedAt = 0
+	c.waiting.servedAt = never
 	if len(c.waiting.claims) >= max(minHotClaims, l.claims/hotKeyDivisor) {
 		c.waiting.servedAt = now
 	}

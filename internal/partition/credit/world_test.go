@@ -211,7 +211,7 @@ func (w *world) depart(r *request) {
 		bytes = 0
 	}
 	w.send(&w.in, bytes, w.viaRouter(r, func() {
-		r.atOwner = Claim{Tenant: c.Tenant, Key: c.Key, Size: c.Size, Since: w.now, Deadline: c.Deadline, Asks: r.asking, Waiter: r}
+		r.atOwner = Claim{Tenant: c.Tenant, Key: c.Key, Size: c.Size, Since: w.now, Deadline: c.Deadline, Asks: r.asking, Finishing: c.Finishing, Waiter: r}
 		switch verdict := w.budget.Enter(&r.atOwner, &r.to.accounts[r.class], demand, w.now); {
 		case verdict == Refused && r.asking:
 			w.answer(r, 0, func() { w.holdRefusal(r) })
