@@ -104,6 +104,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [credit](credit.md) | Owners grant routers what they drain, so that requests wait at front-ends and not in the network. |
 | [background-window](background-window.md) | Background transfers share one window, sized by the delay of pings, and logs are bounded by the time to cross the link. |
 | [crowds-of-uploads](crowds-of-uploads.md) | A range with many uploads waiting admits more at a time, and a retry keeps its place. |
+| [whole-uploads](whole-uploads.md) | Long uploads begin one after another, and are refused only before their first chunk. |
 | [slow-clients](slow-clients.md) | A long transfer claims memory a part at a time, and each size of request has its own queue and room. |
 | [light-accounts](light-accounts.md) | Under overload a light account's connections are read before the others. |
 | [throttling](throttling.md) | A hot key is held to a backlog and not to a rate, and the limits that find slow nodes stretch under load. **Mostly replaced** by [admission](admission.md). |

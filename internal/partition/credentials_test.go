@@ -66,7 +66,7 @@ func TestAnEnvelopeKeepsNothingOfTheRequestBefore(t *testing.T) {
 	guard := func() Guard { return Guard{[]string{"", "a", "b"}[random.IntN(3)], random.Uint64N(3)} }
 	var reused Envelope
 	for range 1000 {
-		sent := Envelope{Reservation: Reservation(random.IntN(2)), Request: Request{Guard: guard(), Anonymous: random.IntN(2) == 0}}
+		sent := Envelope{Reservation: Reservation(random.IntN(2)), Request: Request{Guard: guard(), Anonymous: random.IntN(2) == 0, Finishing: random.IntN(2) == 0}}
 		sent.Demand.Router = random.Uint32N(2)
 		for range random.IntN(4) {
 			sent.Request.Credentials = append(sent.Request.Credentials, guard())

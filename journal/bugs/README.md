@@ -185,7 +185,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [scans-pass-budget](scans-pass-budget.md) | Scans took a node to twice its memory budget. | open |
 | [waiting-rows-keep-buffers](waiting-rows-keep-buffers.md) | Waiting writes kept buffers that no pool counted. | open |
 | [shedding-starves-larger-requests](shedding-starves-larger-requests.md) | Larger requests were refused for as long as a crowd lasted. | open |
-| [crowd-completes-no-upload](crowd-completes-no-upload.md) | No upload of a crowd ended. | open |
+| [crowd-completes-no-upload](crowd-completes-no-upload.md) | No upload of a crowd ended. | fixed |
 | [crowd-overflows-accept-queue](crowd-overflows-accept-queue.md) | Requests waited for 30 s in the kernel. | open |
 
 ## Blobs

@@ -300,10 +300,6 @@ class Local(Cluster):
         need(until(120, (self.dir / "cluster.json").exists), "the cluster does not start")
         self._describe()
 
-    def slow_syncs(self, seconds: float) -> None:
-        for node in self.storage:
-            write_whole(self.folder(node) / "faults.json", json.dumps({"sync_delay": int(seconds * 1e9)}))
-
 
 class Deployed(Cluster):
     """A cluster from `strake init`, with a storage node for each rack that is named. Each node runs in a copy of its folder, once start is called."""
