@@ -18,7 +18,7 @@ var frontendMutations = []mutation{
 		one("frontend/handler.go", "cmp.Or(h.auth.Confirm(r), err)", "cmp.Or(err)")},
 
 	{12, "the chunks of an upload carry no credentials",
-		one("frontend/blob/chunker.go", "c.r.ChunkContexts()", "c.r.FreshContext")},
+		one("frontend/blob/sender.go", "c.r.ChunkContexts()", "c.r.FreshContext")},
 
 	{12, "a download is not confirmed",
 		one("frontend/auth/revocation.go", "return a.checker.ConfirmAgain(credentials)", "_ = credentials\nreturn nil")},

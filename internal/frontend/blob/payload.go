@@ -105,7 +105,7 @@ func takeIn(c *call, p *payload, commit func(blob.Body) error) (err error) {
 	}
 	chunks := chunker{length: p.length}
 	if p.length > maxWholeBytes && p.source == nil && !p.whole {
-		if chunks.transfer, err = c.r.BeginUpload(min(p.length, blob.ChunkBytes)); err != nil {
+		if chunks.transfer, err = rest.BeginUpload(c.r, min(p.length, blob.ChunkBytes)); err != nil {
 			return err
 		}
 		chunks.began = time.Now()

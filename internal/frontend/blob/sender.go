@@ -56,7 +56,9 @@ func (s *sender) send(offset int64, chunk []byte, memory admission.Permit) error
 func (s *sender) store(offset int64, chunk []byte) error {
 	attempt := func() context.Context {
 		ctx := s.contexts()
-		rest.StateOf(ctx).Finishing = s.begun.Load() && s.chunks.length-offset <= httpd.WholeBytes
+		if s.begun.Load() && s.chunks.length-offset <= httpd.WholeBytes {
+			rest.StateOf(ctx).Finishing = true
+		}
 		return ctx
 	}
 	began, refusals := time.Now(), 0

@@ -127,7 +127,8 @@ func (g *gate) count(p *pass, bytes int64) {
 func (g *gate) charge(p *pass, bytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.count(p, bytes); bytes < 0 {
+	g.count(p, bytes)
+	if bytes < 0 {
 		g.admit()
 	}
 }
@@ -152,7 +153,8 @@ func (g *gate) leave(p *pass, refused bool) {
 	}
 	p.promised = 0
 	for _, s := range p.shares {
-		if s.passes--; s.passes == 0 {
+		s.passes--
+		if s.passes == 0 {
 			delete(g.shares, s.id)
 		}
 	}

@@ -41,13 +41,15 @@ type LongUpload struct {
 func (x *Exchange) BeginUpload(chunkBytes int64) (*LongUpload, error) {
 	u, g, work := new(LongUpload), x.server.uploads, x.memory(x.ContentLength)
 	work.Cost = chunkBytes
-	if g.enter(&u.pass, work); u.pass.admitted != nil {
+	g.enter(&u.pass, work)
+	if u.pass.admitted != nil {
 		began, verdict := time.Now(), error(nil)
 		if !x.awaitSince(x.Began, maxGateWait, u.pass.admitted) {
 			verdict = admission.ErrOverloaded
 		}
 		x.noteAdmission(began)
-		if x.server.controller.Record("transfers", &work, time.Since(began), verdict); verdict != nil {
+		x.server.controller.Record("transfers", &work, time.Since(began), verdict)
+		if verdict != nil {
 			g.leave(&u.pass, true)
 			return nil, verdict
 		}
@@ -88,10 +90,12 @@ func (u *LongUpload) afterRead() {
 // Forward charges the upload for a chunk that has been read, until stored is called. Any goroutine may call that.
 func (u *LongUpload) Forward(bytes int64, isLast bool) (stored func()) {
 	g := u.server.uploads
-	if u.forwarded += bytes; u.forwarded > WholeBytes { // Or a few uploads could keep the gate shut for minutes.
+	u.forwarded += bytes
+	if u.forwarded > WholeBytes { // Or a few uploads could keep the gate shut for minutes.
 		bytes = 0
 	}
-	if g.charge(&u.pass, bytes); isLast || u.forwarded >= WholeBytes {
+	g.charge(&u.pass, bytes)
+	if isLast || u.forwarded >= WholeBytes {
 		g.breakPromise(&u.pass)
 	}
 	return func() { g.charge(&u.pass, -bytes) }
@@ -103,7 +107,8 @@ func (u *LongUpload) End(refused bool) {
 	x := u.exchange
 	x.upload.long = nil
 	u.Transfer.End()
-	if u.server.uploads.leave(&u.pass, refused); refused {
+	u.server.uploads.leave(&u.pass, refused)
+	if refused {
 		defer x.noteAdmission(time.Now())
 		x.awaitSince(x.Began, refusalTime-rand.N(refusalTime/4), nil)
 	}

@@ -42,7 +42,7 @@ func (r *Request) TakeTurnsInRange(start []byte) {
 }
 
 // BeginUpload is httpd.Exchange.BeginUpload.
-func (r *Request) BeginUpload(chunkBytes int64) (*httpd.LongUpload, error) {
+func BeginUpload(r *Request, chunkBytes int64) (*httpd.LongUpload, error) {
 	return r.exchange.BeginUpload(chunkBytes)
 }
 
