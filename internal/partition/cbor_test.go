@@ -26,6 +26,7 @@ func TestEncodedBytes(t *testing.T) {
 		"Location":       Location{},
 		"MoveRequest":    MoveRequest{},
 		"OpenRequest":    OpenRequest{},
+		"Yielded":        Yielded{},
 		"Order":          Order{},
 		"Pause":          Pause{},
 		"Range":          Range{},

@@ -137,7 +137,7 @@ var (
 	// Yield stops serving a range, even if it fails. It flushes the log and releases the stream set, or else seals a short log
 	// for the next owner to replay. The answer is the owner's last commit, which the manager makes together with the next
 	// assignment. It is nil if the owner has made it. It is no Release if the flush was too slow, even though the order asked for one.
-	Yield = rpc.Procedure[Order, *stream.CommitRequest]{ID: 0x041b, Name: "range.yield"}
+	Yield = rpc.Procedure[Order, *Yielded]{ID: 0x041b, Name: "range.yield"}
 
 	// ListRanges is a new manager's first order to each owner, from format 9. The server refuses earlier managers
 	// from then on, sends a heartbeat as soon as it has found this one, and lists what it serves or is opening.
@@ -182,11 +182,24 @@ type OpenRequest struct {
 	LeastVersion uint64 `cbor:"LeastVersion,omitempty"` // As in ServerOrders.
 
 	// Set is what stream.Acquire would answer, if the manager has shut out the earlier owners already.
+	// For StandBy it is the set of the range that is being split, if this is to be one of its parts.
 	Set *stream.SetState `cbor:"Set,omitempty"`
 
 	// Predecessor is the range under its last owner, if that still serves it and has not been shut out. Set then has
 	// open extents. The new owner calls Yield for their lengths, and stream.Acquire if that fails.
 	Predecessor *Range `cbor:"Predecessor,omitempty"`
+
+	// Attempts is from Yielded, if the range is a part of a split and shares the log that was yielded.
+	Attempts []byte `cbor:"Attempts,omitempty"`
+}
+
+// Yielded answers Yield.
+type Yielded struct {
+	stream.CommitRequest
+
+	// Attempts bounds when the writes were sent that the range has ever applied, which their records do not say.
+	// Without it, the next owner of the log takes them to be as late as they could be.
+	Attempts []byte `cbor:"Attempts,omitempty"`
 }
 
 // Order names the range that a manager's command is about.
@@ -194,7 +207,7 @@ type Order struct {
 	Manager    coordinator.Epoch `cbor:"Manager"`
 	Assignment Assignment        `cbor:"Claim"`
 
-	// Flush says that the range is to be split or merged, so it must leave no log. Checkpoint then allocates the last tables.
+	// Flush says that the range is to be merged, or split before format 10, so it must leave no log. Checkpoint then allocates the last tables.
 	Flush bool `cbor:"Flush,omitempty"`
 
 	// Merge has Checkpoint refuse while the range is ahead of the cluster's run time.

@@ -11,6 +11,9 @@ type Handover struct {
 	// If it is empty, the successors' sets exist already.
 	Replaces []Owner
 
+	// SharesLog says that the one set in Replaces has only sealed its log. It is released with that, and every successor lists it.
+	SharesLog bool
+
 	Successors []Successor
 	Also       []coordinator.Op // The partition manager's own records.
 }

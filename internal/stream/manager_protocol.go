@@ -91,6 +91,9 @@ type SetState struct {
 
 	// FirstLog, unless zero, is one of Extents that is open and empty, for this owner to append to.
 	FirstLog ExtentID `cbor:"FirstLog,omitempty"`
+
+	// SharedLog names the Log extents that a set with more keys wrote before it was split. It is from format 10.
+	SharedLog []ExtentID `cbor:"SharedLog,omitempty"`
 }
 
 // AllocateRequest is the argument of Allocate.

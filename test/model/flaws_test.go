@@ -22,6 +22,7 @@ const (
 	lastCommitIgnoresEpoch
 	firstLogNotFenced
 	splitWithoutRelease
+	sharedLogNotSealed
 	releaseKeepsServing
 	successorDoesNotAsk
 	readsUnguarded
@@ -48,6 +49,7 @@ var flawNames = map[flaw]string{
 	lastCommitIgnoresEpoch: "a release that the manager commits late does not check the epoch",
 	firstLogNotFenced:      "a takeover drops a log that its writer never asked for",
 	splitWithoutRelease:    "a split does not wait for a release",
+	sharedLogNotSealed:     "a split shares only the extents of the log that had been sealed before",
 	releaseKeepsServing:    "an owner serves after its release",
 	successorDoesNotAsk:    "a new owner serves before the last has yielded or been fenced",
 	readsUnguarded:         "reads are not confirmed",

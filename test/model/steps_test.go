@@ -67,6 +67,7 @@ func (t turn) all() {
 			}
 		case handedBack:
 			t.commitLast(o)
+			t.releaseWithLog(o)
 		}
 	}
 	for x := range int8(maxExtents) {
@@ -236,6 +237,24 @@ func (t turn) commitLast(o int8) {
 		for x := range s.extents {
 			if e := &s.extents[x]; e.listed() {
 				e.status = dropped
+			}
+		}
+	})
+}
+
+// releaseWithLog is Manager.HandOver for a split whose parts share the log. The last commit only seals, and the root stays as it is.
+func (t turn) releaseWithLog(o int8) {
+	if !t.from.owns(o) {
+		return
+	}
+	t.do("the manager seals the log of %s, and releases the set with it", o, func(s *state) {
+		s.released, s.owners[o].phase = true, closed
+		for x := range s.extents {
+			switch e := &s.extents[x]; {
+			case e.status == open && (e.acknowledged == 0 || t.flaw == sharedLogNotSealed):
+				e.status = dropped
+			case e.status == open || e.status == sealed && e.unconfirmed && e.writer == o && e.acknowledged < e.length:
+				e.status, e.length, e.certain = sealed, e.acknowledged, e.acknowledged
 			}
 		}
 	})

@@ -76,6 +76,14 @@ func (h *History) Inherit(id partition.AttemptID, reply []byte) {
 	h.applied = h.applied.Join(h.inherited.horizon)
 }
 
+// Applied covers all that has been applied so far, by this owner and earlier ones.
+func (h *History) Applied() Horizon { return h.applied }
+
+// BoundInherited follows the last call of Inherit. It takes what Applied gave the last owner once that had stopped.
+func (h *History) BoundInherited(applied Horizon) {
+	h.inherited.horizon, h.applied = applied, h.inheritedBefore.Join(applied)
+}
+
 // Withdrawn reports whether an attempt must be refused, because it was said not to be applied.
 func (h *History) Withdrawn(id partition.AttemptID) bool {
 	_, found := h.withdrawn[id]

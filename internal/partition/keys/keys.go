@@ -148,6 +148,11 @@ func (i Interval) Intersect(other Interval) Interval {
 // Overlaps reports whether some key lies in both intervals.
 func (i Interval) Overlaps(other Interval) bool { return !i.Intersect(other).Empty() }
 
+// Equal reports whether both have the same start and end.
+func (i Interval) Equal(other Interval) bool {
+	return bytes.Equal(i.Start, other.Start) && bytes.Equal(i.End, other.End)
+}
+
 func (i Interval) String() string { return fmt.Sprintf("[%s, %s)", Format(i.Start), Format(i.End)) }
 
 // Format writes a key for people, with unprintable bytes as %XX.

@@ -73,6 +73,19 @@ func (b Batch) check(bounds keys.Interval) error {
 	return nil
 }
 
+// AppendWithin appends to dst the batch without its puts and deletes of other keys. A tree clips the discards itself.
+func (b Batch) AppendWithin(dst []byte, bounds keys.Interval) ([]byte, error) {
+	for r := wire.NewReader(b); r.Len() > 0; {
+		from := len(b) - r.Len()
+		if w := readWrite(&r); r.Err() != nil {
+			return nil, fmt.Errorf("batch: %w", wire.ErrMalformed)
+		} else if w.Kind != KindPut && w.Kind != KindDelete || bounds.Contains(w.Key) {
+			dst = append(dst, b[from:len(b)-r.Len()]...)
+		}
+	}
+	return dst, nil
+}
+
 // Keys returns those that a checked batch puts or deletes, and those that it discards.
 func (b Batch) Keys() (written [][]byte, discarded []keys.Interval) {
 	for w := range b.Writes() {

@@ -26,7 +26,7 @@ func (c *cluster) limit(left float64, ids ...string) {
 func TestARangeThatHasJustMovedLeavesAnOwnerThatServesLittleThoughItAnswersProbes(t *testing.T) {
 	for _, count := range []int{1, 200} {
 		t.Run(fmt.Sprint(count, " keys"), func(t *testing.T) {
-			withQueues(t, 8, func(c *cluster) {
+			withQueuesAt(t, flushingSplits, 8, func(c *cluster) {
 				c.offer(capacity/4, "k", count)
 				c.delayStep("checkpoint", time.Minute) // No split could end there.
 				first := c.rangeAt("k")

@@ -45,7 +45,7 @@ func (m *Manager) assign(a *reassignment, r *entry, to *server) {
 func (m *Manager) reassign(a *reassignment, now time.Time) {
 	_ = m.streams.HandOver(a.Handover) // It replaces no set, and so cannot fail.
 	for i := range a.ranges {
-		m.launch(a.ranges[i:i+1], a.Successors[i:i+1], a.predecessor, now)
+		m.launch(a.ranges[i:i+1], a.Successors[i:i+1], partition.OpenRequest{Predecessor: a.predecessor}, now)
 	}
 }
 
@@ -55,21 +55,20 @@ func (m *Manager) epochAfter(last stream.Epoch) stream.Epoch {
 	return stream.Epoch(m.term.Epoch().Resume(uint64(last + 1)))
 }
 
-// launch opens a run of adjacent ranges whose new assignments have been submitted.
-func (m *Manager) launch(run []*entry, successors []stream.Successor, predecessor *partition.Range, now time.Time) {
+// launch opens a run of adjacent ranges whose new assignments have been submitted. It completes the order for each.
+func (m *Manager) launch(run []*entry, successors []stream.Successor, order partition.OpenRequest, now time.Time) {
 	staged := m.routes.stage(routesOf(run))
 	for i, r := range run {
 		ctx, interrupt := context.WithCancelCause(m.term.Context())
 		r.interrupt, r.lost, r.incarnation, r.assignedAt = interrupt, "", r.owner.incarnation, now
 		r.state, r.since, r.replay = partition.Opening, now, replayProgress{awaitsOrder: true}
 		r.predecessor = partition.Assignment{}
-		if predecessor != nil {
-			r.predecessor = predecessor.Assignment()
+		if order.Predecessor != nil {
+			r.predecessor = order.Predecessor.Assignment()
 		}
 		r.unlisted, r.isHurried, r.boundFor, r.queue = false, false, nil, balancer.Queue{}
-		request := partition.OpenRequest{
-			Manager: m.term.Epoch(), ProcessIncarnation: r.incarnation, Range: r.Range, SkipGap: r.skipGap, LeastVersion: m.least, Predecessor: predecessor,
-		}
+		request := order
+		request.Manager, request.ProcessIncarnation, request.Range, request.SkipGap, request.LeastVersion = m.term.Epoch(), r.incarnation, r.Range, r.skipGap, m.least
 		go func() {
 			defer interrupt(nil)
 			m.finishOpen(r, m.open(ctx, r, successors[i], request, staged))

@@ -14,6 +14,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/format"
 	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/partition/clustertime"
@@ -79,7 +80,14 @@ type cluster struct {
 	listsRanges      bool // Servers answer ListRanges. Otherwise a new manager has only their heartbeats to go by.
 }
 
+// flushingSplits is the last format in which a split has its owner flush, and so may take long.
+const flushingSplits = format.V9
+
 func simulate(t *testing.T, servers int, test func(c *cluster)) {
+	simulateAt(t, format.Newest, servers, test)
+}
+
+func simulateAt(t *testing.T, version format.Version, servers int, test func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		c := &cluster{
@@ -95,7 +103,7 @@ func simulate(t *testing.T, servers int, test func(c *cluster)) {
 			c.leaders = append(c.leaders, endpoint)
 			detector := health.NewDetector(endpoint, quiet)
 			c.detectors = append(c.detectors, detector)
-			c.services = append(c.services, manager.NewService(manager.Config{Health: detector, WallClock: c.leaderClock, Endpoint: endpoint, Log: quiet}))
+			c.services = append(c.services, manager.NewService(manager.Config{Format: format.NewGate(version), Health: detector, WallClock: c.leaderClock, Endpoint: endpoint, Log: quiet}))
 		}
 		c.newTerm()
 		for i := range servers {
@@ -178,6 +186,8 @@ func (s streams) Term() coordinator.Term { return s.term }
 func (streams) Avoid(string) {}
 
 func (streams) PrepareLogs(context.Context, []string) {}
+
+func (streams) Preview(_, _ stream.SetID) (state stream.SetState, _ error) { return state, nil }
 
 func (s streams) HandOver(h stream.Handover) error { return s.Relink(h.Replaces, nil, h.Also...) }
 
@@ -326,16 +336,17 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 	partition.Open.Serve(endpoint, s.open)
 	partition.StandBy.Serve(endpoint, func(_ context.Context, request partition.OpenRequest) (rpc.None, error) {
 		c.with(func() { s.stoodBy = append(s.stoodBy, request.Range.Assignment()) })
+		s.runHook("stand by")
 		return rpc.None{}, nil
 	})
 	partition.ListRanges.Serve(endpoint, s.listRanges)
 	partition.Checkpoint.Serve(endpoint, s.checkpoint)
-	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*stream.CommitRequest, error) {
+	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*partition.Yielded, error) {
 		_, err := s.release(ctx, order)
-		var last *stream.CommitRequest
+		var last *partition.Yielded
 		s.with(func() {
 			if s.sealsLog {
-				last, s.sealsLog = new(stream.CommitRequest), false
+				last, s.sealsLog = new(partition.Yielded), false
 			}
 		})
 		return last, err
@@ -377,12 +388,16 @@ func (c *cluster) restartServer(id string) {
 	c.startServer(id, 0)
 }
 
-func (s *server) step(ctx context.Context, procedure string) error {
+func (s *server) runHook(procedure string) {
 	var hook func(string, *server)
 	s.with(func() { hook = s.onOrder })
 	if hook != nil {
 		hook(procedure, s)
 	}
+}
+
+func (s *server) step(ctx context.Context, procedure string) error {
+	s.runHook(procedure)
 	if err := wait.Sleep(ctx, stepTime); err != nil {
 		return err
 	}

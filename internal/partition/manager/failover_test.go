@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -246,16 +247,24 @@ func TestAFailureAtEachStepOfEachChange(t *testing.T) {
 		"merge": func(c *cluster) ([]partition.RangeStatus, error) { return c.merge("a") },
 		"move":  func(c *cluster) ([]partition.RangeStatus, error) { return c.move("a", "s2") },
 	}
+	changes["split that flushes"] = changes["split"]
 	faults := map[string]func(c *cluster, s *server){
 		"server dies":   func(_ *cluster, s *server) { s.kill() },
 		"server stalls": func(c *cluster, s *server) { c.network.Isolate(s.self.Addr) },
 		"manager dies":  func(c *cluster, _ *server) { c.newTerm() },
 	}
 	for changeName, change := range changes {
+		version, firstStep := format.Newest, "checkpoint"
+		switch changeName {
+		case "split":
+			firstStep = "stand by"
+		case "split that flushes":
+			version = flushingSplits
+		}
 		for faultName, fault := range faults {
-			for _, step := range []string{"checkpoint", "release", "open"} {
+			for _, step := range []string{firstStep, "release", "open"} {
 				t.Run(changeName+"/"+faultName+"/"+step, func(t *testing.T) {
-					simulate(t, 4, func(c *cluster) {
+					simulateAt(t, version, 4, func(c *cluster) {
 						c.must(c.split("", "m"))
 						c.must(c.move("a", "s0"))
 						c.must(c.move("m", "s1"))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -64,7 +65,11 @@ func (c *cluster) offer(requestsPerSecond float64, prefix string, count int) {
 
 // withQueues runs a test on servers that have long carried a light load on keys that begin with k.
 func withQueues(t *testing.T, servers int, test func(c *cluster)) {
-	simulate(t, servers, func(c *cluster) {
+	withQueuesAt(t, format.Newest, servers, test)
+}
+
+func withQueuesAt(t *testing.T, version format.Version, servers int, test func(c *cluster)) {
+	simulateAt(t, version, servers, func(c *cluster) {
 		c.with(func() { c.capacity = func(string) float64 { return capacity } })
 		c.offer(capacity/4, "k", 200)
 		time.Sleep(20 * time.Second)
@@ -124,7 +129,7 @@ func TestAnOwnerThatServesFarLessThanItDidIsRelievedWithoutAFlush(t *testing.T) 
 
 func TestASlowOwnerUnderASurgeGetsOnlySoLongToSplit(t *testing.T) {
 	for flush, want := range map[time.Duration]partition.EventKind{4 * time.Second: partition.EventSplit, time.Minute: partition.EventMove} {
-		withQueues(t, 20, func(c *cluster) {
+		withQueuesAt(t, flushingSplits, 20, func(c *cluster) {
 			before := c.rangeAt("k")
 			c.delayStep("checkpoint", flush)
 			c.offer(3*capacity, "k", 200)
@@ -201,7 +206,7 @@ func TestTheRangesOfASurgeAreMergedOnceItHasPassed(t *testing.T) {
 }
 
 func TestASplitWhoseOwnerSaturatesMeanwhileGivesEachPartAServer(t *testing.T) {
-	withQueues(t, 24, func(c *cluster) {
+	withQueuesAt(t, flushingSplits, 24, func(c *cluster) {
 		c.with(func() {
 			c.capacity = func(string) float64 { return 100 * capacity }
 			c.onOrder = func(step string, _ *server) {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestASplitWhoseOwnerSealsItsLogEndsAsAMove(t *testing.T) {
-	simulate(t, 5, func(c *cluster) {
+	simulateAt(t, flushingSplits, 5, func(c *cluster) {
 		time.Sleep(5 * time.Second)
 		c.with(func() { c.sealsLog = true })
 		c.must(c.split("k", "m")) // It is tried again.
@@ -19,7 +19,7 @@ func TestASplitWhoseOwnerSealsItsLogEndsAsAMove(t *testing.T) {
 }
 
 func TestTheSplitOfASurgeGoesOnAtTheNextOwnerAtOnce(t *testing.T) {
-	withQueues(t, 20, func(c *cluster) {
+	withQueuesAt(t, flushingSplits, 20, func(c *cluster) {
 		c.with(func() { c.sealsLog = true })
 		c.offer(3*capacity, "k", 200)
 		c.eventually(time.Second, "all is served", c.serves(3*capacity))

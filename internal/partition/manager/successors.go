@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/balancer"
+	"strake/internal/stream"
 )
 
 // successor is the server that has been asked to stand by for a range.
@@ -64,8 +65,13 @@ func (r *entry) mayLeaveForItsQueue(c clusterConditions) bool {
 // askToStandBy returns a channel that tells whether the server has replayed the log.
 func (m *Manager) askToStandBy(r *entry, to *server, now time.Time) <-chan bool {
 	r.successor = successor{to, r.Assignment(), now.Add(partition.StandbyLife)}
-	request := partition.OpenRequest{Manager: m.term.Epoch(), ProcessIncarnation: to.incarnation, Range: r.Range}
-	request.Range.Owner, request.Range.Epoch = to.member, m.epochAfter(r.Epoch)
+	next := r.Range
+	next.Owner, next.Epoch = to.member, m.epochAfter(r.Epoch)
+	return m.sendStandBy(to, next, nil)
+}
+
+func (m *Manager) sendStandBy(to *server, next partition.Range, parent *stream.SetState) <-chan bool {
+	request := partition.OpenRequest{Manager: m.term.Epoch(), ProcessIncarnation: to.incarnation, Range: next, Set: parent}
 	replayed := make(chan bool, 1)
 	go func() {
 		_, err := partition.StandBy.CallWithin(m.term.Context(), partition.StandbyLife, request.Range.Owner.Peer(m.Endpoint), request)

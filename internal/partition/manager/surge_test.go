@@ -8,7 +8,7 @@ import (
 )
 
 func TestASplitForASurgeGoesOnThoughItsOwnerLimps(t *testing.T) {
-	simulate(t, 8, func(c *cluster) {
+	simulateAt(t, flushingSplits, 8, func(c *cluster) {
 		time.Sleep(5 * time.Second)
 		c.delayStep("checkpoint", 4*time.Second)
 		c.with(func() { c.demand = evenLoad(3000) })

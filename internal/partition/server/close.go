@@ -12,6 +12,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
+	"strake/internal/wire"
 )
 
 const (
@@ -112,12 +113,10 @@ func (r *Range) yieldFlushes(order partition.Order) bool {
 // yield stops serving, and returns the range's last commit, after which the next owner has nothing to fence. Either everything
 // is in the tables, or the log is sealed. Replaying that tells the next owner what became of the latest writes too.
 // A flush that is too slow gives way to a seal, whatever the order says.
-func (r *Range) yield(order partition.Order) (*stream.CommitRequest, error) {
-	var last stream.CommitRequest
+func (r *Range) yield(order partition.Order) (*partition.Yielded, error) {
+	var last partition.Yielded
 	flushes := r.yieldFlushes(order)
-	if order.Flush {
-		defer r.keepValuesForHeirs()
-	}
+	defer r.keepValuesForHeirs()
 	err := r.stopAnd(func() (err error) {
 		r.Set.BeginRelease()
 		if flushes {
@@ -128,14 +127,15 @@ func (r *Range) yield(order partition.Order) (*stream.CommitRequest, error) {
 		}
 		if flushes {
 			return r.maintenance.Checkpoints.LastCheckpoint(func(record []byte, drop []stream.ExtentID) (err error) {
-				last, err = r.Set.HandBack(record, drop)
+				last.CommitRequest, err = r.Set.HandBack(record, drop)
 				return err
 			})
 		}
 		if err := maintenance.AwaitDurable(r.life.ctx, r.commits.whenDurable()); err != nil {
 			return err
 		}
-		last, err = r.Set.Yield(r.Log, r.Blobs)
+		r.commits.atLogEnd(func(uint64) { last.Attempts = wire.Marshal(r.commits.attempts.Applied()) })
+		last.CommitRequest, err = r.Set.Yield(r.Log, r.Blobs)
 		return err
 	})
 	return &last, err

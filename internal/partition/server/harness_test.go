@@ -177,6 +177,6 @@ func (b *bench) release(r *Range) {
 	if !last.Release {
 		b.Fatal("the range has left a log")
 	}
-	_, err = stream.Commit.Call(b.Context(), b.server.config.Leader, *last)
+	_, err = stream.Commit.Call(b.Context(), b.server.config.Leader, last.CommitRequest)
 	b.must(err)
 }

@@ -5,21 +5,26 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/partition"
+	"strake/internal/partition/server/records"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/stream/client"
 )
 
 // serveOrders registers what the partition manager may ask of this server.
 func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Open.Serve(endpoint, s.open)
 	partition.StandBy.Serve(endpoint, s.standBy)
+	stream.Sift.Serve(endpoint, func(ctx context.Context, request stream.SiftRequest) (stream.Sifted, error) {
+		return client.Sift(ctx, s.config.Streams, request, records.Sift)
+	})
 	partition.ListRanges.Serve(endpoint, s.listRanges)
 	partition.Checkpoint.Serve(endpoint, func(ctx context.Context, order partition.Order) (rpc.None, error) {
 		prepare := func(r *Range, ctx context.Context) (rpc.None, error) { return rpc.None{}, r.prepareToYield(ctx, order) }
 		return onRangeForManager(s, prepare)(ctx, order)
 	})
-	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*stream.CommitRequest, error) {
-		yield := func(r *Range, _ context.Context) (*stream.CommitRequest, error) { return r.yield(order) }
+	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*partition.Yielded, error) {
+		yield := func(r *Range, _ context.Context) (*partition.Yielded, error) { return r.yield(order) }
 		return onRangeForManager(s, yield)(ctx, order)
 	})
 	partition.Middle.Serve(endpoint, onRangeForManager(s, (*Range).middle))

@@ -29,7 +29,7 @@ func TestAYieldWhoseFlushIsTooSlowSealsTheLogAndLosesNothing(t *testing.T) {
 					b.Fatalf("it took %v, and the last commit is %+v", took, last)
 				}
 				b.network.SetBandwidth(serverAddr, 1<<30)
-				b.must(b.streams.HandOver(stream.Handover{Last: []stream.CommitRequest{*last}}))
+				b.must(b.streams.HandOver(stream.Handover{Last: []stream.CommitRequest{last.CommitRequest}}))
 				b.must(b.openRange(partition.Range{ID: firstRange.ID, Epoch: 2}).write(func(tx partition.Tx) {
 					for i := range rows {
 						if _, found, err := tx.Get(fmt.Append(nil, i)); !found || err != nil {

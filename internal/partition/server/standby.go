@@ -8,13 +8,14 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/internal/stream/client"
 	"strake/internal/wait"
 )
 
 var errNoMemoryToStandBy = errors.New("the memory is needed for ranges that are being served")
 
-// standby is a range that this server may soon be given, because it is to be moved or its owner seems to have stopped. It
+// standby is a range that this server may soon be given, because it is to be moved, or made by a split, or its owner seems to have stopped. It
 // has the checkpoint restored and the log replayed, so that a takeover has little left to do. It
 // holds no assignment, and nothing can reach it until it is adopted.
 type standby struct {
@@ -34,7 +35,7 @@ func (s *Server) standBy(ctx context.Context, request partition.OpenRequest) (rp
 	if s.isOverloaded() {
 		return rpc.None{}, rpc.Errorf(rpc.Busy, "%s has no processor to spare", s.config.Self.ID)
 	}
-	if b := s.standbyFor(request.Range); b != nil {
+	if b := s.standbyFor(request.Range, request.Set); b != nil {
 		if _, stopped := wait.Within(ctx, b.stopped, partition.StandbyLife); !stopped || b.preview == nil {
 			return rpc.None{}, rpc.Errorf(rpc.Unavailable, "%s has not replayed the log of range %d", s.config.Self.ID, request.Range.ID)
 		}
@@ -42,8 +43,8 @@ func (s *Server) standBy(ctx context.Context, request partition.OpenRequest) (rp
 	return rpc.None{}, nil
 }
 
-// standbyFor starts a standby, unless there is one. It returns nil if the assignment has been opened.
-func (s *Server) standbyFor(assigned partition.Range) *standby {
+// standbyFor starts a standby, unless there is one. It returns nil if the assignment has been opened. Parent is nil except for a part of a split.
+func (s *Server) standbyFor(assigned partition.Range, parent *stream.SetState) *standby {
 	assignment := assigned.Assignment()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -54,7 +55,7 @@ func (s *Server) standbyFor(assigned partition.Range) *standby {
 	var ctx context.Context
 	ctx, b.stop = context.WithCancel(b.r.life.ctx)
 	s.standbys[assignment] = b
-	go b.run(ctx)
+	go b.run(ctx, parent)
 	time.AfterFunc(partition.StandbyLife, func() { s.dismiss(b) })
 	return b
 }
@@ -78,10 +79,10 @@ func (s *Server) standbyBytes() (sum int64) {
 	return sum
 }
 
-func (b *standby) run(ctx context.Context) {
+func (b *standby) run(ctx context.Context, parent *stream.SetState) {
 	defer close(b.stopped)
 	r := b.r
-	preview, err := r.server.config.Streams.Preview(ctx, r.owner())
+	preview, err := r.server.config.Streams.Preview(ctx, r.owner(), r.share(), parent)
 	if err == nil {
 		err = r.restore(preview.Roots)
 	}

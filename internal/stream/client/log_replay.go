@@ -26,6 +26,10 @@ const replayReadBytes, readsPerPart = 2 << 20, 16
 
 var errGap = rpc.Errorf(rpc.Corrupt, "the log has a gap")
 
+func errUnknownFormat(format byte) error {
+	return rpc.Errorf(rpc.Corrupt, "the log has format %d, which this version does not know", format)
+}
+
 // replay reads the extents that earlier owners left, a part at a time, and applies their records.
 type replay struct {
 	set     *Set
@@ -95,7 +99,7 @@ func (r *replay) catchUp(limit func(stream.Extent) int64) (applied [][]byte, unr
 
 // readNext reads an extent's next part, and counts it as progress unless it has been read before.
 func (r *replay) readNext(e *replayedExtent, limit func(stream.Extent) int64) (replayPart, error) {
-	part, err := r.set.readPart(e.id, e.offset, limit)
+	part, err := r.set.sifting.readPart(r.set, e.id, e.offset, limit)
 	if end := e.offset + part.bytes; err == nil && end > e.reached {
 		r.set.replayedStored.Add(end - e.reached)
 		e.reached = end
@@ -286,7 +290,7 @@ func orderRecords(payloads [][]byte, after uint64) ([][]byte, error) {
 	for i, payload := range payloads {
 		r := wire.NewReader(payload)
 		if format := r.Byte(); format != batchFormat {
-			return nil, rpc.Errorf(rpc.Corrupt, "the log has format %d, which this version does not know", format)
+			return nil, errUnknownFormat(format)
 		}
 		first := r.Uint()
 		batches[i] = numbered{first, r}

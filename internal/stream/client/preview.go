@@ -19,10 +19,14 @@ type Preview struct {
 }
 
 // Preview returns the set as the owner-to-be would find it now. It can be replayed until ctx ends.
-func (c *Client) Preview(ctx context.Context, owner stream.Owner) (*Preview, error) {
-	state, err := askManager(ctx, c, stream.Preview, owner.Set)
-	if err != nil {
-		return nil, err
+// It asks the manager for the state, unless that has been sent.
+func (c *Client) Preview(ctx context.Context, owner stream.Owner, share Share, state *stream.SetState) (*Preview, error) {
+	if state == nil {
+		asked, err := askManager(ctx, c, stream.Preview, owner.Set)
+		if err != nil {
+			return nil, err
+		}
+		state = &asked
 	}
 	c.Learn(state.Extents)
 	var asking sync.WaitGroup
@@ -32,7 +36,7 @@ func (c *Client) Preview(ctx context.Context, owner stream.Owner) (*Preview, err
 		}
 	}
 	asking.Wait()
-	s := &Set{client: c, owner: owner, ctx: ctx, listed: map[stream.ExtentID]stream.Extent{}}
+	s := &Set{Share: share, client: c, owner: owner, ctx: ctx, listed: map[stream.ExtentID]stream.Extent{}, sifting: sifting{shared: state.SharedLog}}
 	for _, e := range state.Extents {
 		s.listed[e.ID] = e
 	}

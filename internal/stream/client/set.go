@@ -15,6 +15,8 @@ import (
 
 // Set is this process's ownership of a stream set, for one epoch.
 type Set struct {
+	Share Share // It must be set before a log is replayed, if the set may share that.
+
 	client       *Client
 	owner        stream.Owner
 	ctx          context.Context
@@ -28,6 +30,7 @@ type Set struct {
 	firstLost  uint64           // Likewise, or zero. See EndLogBefore.
 
 	replayPiece replayPiece // A replay makes one read at a time.
+	sifting     sifting
 
 	releasing      atomic.Bool
 	successorUntil atomic.Int64 // In uptime. See ExpectSuccessor.
@@ -83,7 +86,7 @@ func (c *Client) newSet(ctx context.Context, owner stream.Owner) *Set {
 }
 
 func (s *Set) begin(state stream.SetState) {
-	s.acquiredAt = s.client.uptime()
+	s.acquiredAt, s.sifting.shared = s.client.uptime(), state.SharedLog
 	s.take(state)
 	s.client.sets.Store(s, nil)
 	context.AfterFunc(s.ctx, func() { s.client.sets.Delete(s) })

@@ -106,6 +106,9 @@ func (m *Manager) HandOver(h stream.Handover) error {
 			m.log.Warn("an owner's last commit was refused, so its log must be fenced", "set", last.Owner.Set, "error", err)
 		}
 		ops = append(ops, committed...)
+		if err == nil && h.SharesLog {
+			ops = append(ops, m.releaseWithLog(last.Owner)...)
+		}
 	}
 	if len(h.Replaces) > 0 {
 		var made []stream.SetID

@@ -25,6 +25,19 @@ func (m *Manager) Relink(from []stream.Owner, to []stream.SetID, also ...coordin
 	return err
 }
 
+// releaseWithLog ends the epoch of an owner whose last commit has sealed all that it wrote. What is still open was
+// allocated too late to be used, or is a table that no root names. Its caller must submit the ops.
+func (m *Manager) releaseWithLog(owner stream.Owner) []coordinator.Op {
+	s, err := m.owned(owner)
+	if err != nil {
+		return nil
+	}
+	c := change{set: s}
+	s.released = true
+	m.drop(&c, func(e *extent) bool { return !e.sealed && s.wrote(e) })
+	return c.ops()
+}
+
 // relinkOps relinks in memory. Its caller must submit the ops before it lets go of the lock.
 func (m *Manager) relinkOps(from []stream.Owner, to []stream.SetID) (ops []coordinator.Op, err error) {
 	sources, err := m.checkRelink(from, to)
@@ -70,6 +83,8 @@ func (m *Manager) checkRelink(from []stream.Owner, to []stream.SetID) (sources [
 			return nil, rpc.Errorf(rpc.Stale, "set %d has not been released at epoch %d", s.id, s.epoch)
 		case slices.Contains(sources, s):
 			return nil, rpc.Errorf(rpc.Invalid, "set %d is named twice", s.id)
+		case len(from) > 1 && slices.ContainsFunc(s.extents, func(e *extent) bool { return e.kind == stream.Log }):
+			return nil, rpc.Errorf(rpc.Invalid, "set %d has a log, and two logs cannot be joined", s.id)
 		}
 		sources = append(sources, s)
 	}

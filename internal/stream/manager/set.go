@@ -39,6 +39,17 @@ func (s *set) lists(e *extent) bool {
 	return found
 }
 
+// describe gives what the set holds, to itself or to a set that is to be made from it.
+func (s *set) describe(reader stream.SetID) stream.SetState {
+	state := stream.SetState{Roots: s.roots, Extents: describeAll(s.extents)}
+	for _, e := range s.extents {
+		if e.kind == stream.Log && e.writer != reader {
+			state.SharedLog = append(state.SharedLog, e.id)
+		}
+	}
+	return state
+}
+
 // writing lists the open extents that the set writes.
 func (s *set) writing() (open []*extent) {
 	for _, e := range s.extents {

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// byFirstByte keeps of another's record only the byte that says whose it is.
+func byFirstByte(dst, record []byte, keys stream.Keys) ([]byte, error) {
+	if record[0] != keys.Start[0] {
+		record = record[:1]
+	}
+	return append(dst, record...), nil
+}
+
+// writeSharedLog has set 1 log records of every size for so many parts, and be split with its log. The parts' sets are numbered from 2.
+func (c *cluster) writeSharedLog(parts int) (records [][]byte, holders []string) {
+	owner := stream.Owner{Set: storySet, Epoch: 1}
+	set, _, err := c.nodes["a"].client.Acquire(c.ctx, owner)
+	c.must(err)
+	log, _, err := set.ReplayLog(0, func([]byte) error { return nil })
+	c.must(err)
+	c.must(log.Secure(func(uint64) {}))
+	time.Sleep(time.Second)
+	random := rand.NewChaCha8([32]byte{})
+	for i := range 400 {
+		record := make([]byte, 1+random.Uint64()%(2<<(i%16)))
+		if i%3 > 0 { // The rest can be packed.
+			_, _ = random.Read(record)
+		}
+		record[0] = byte(random.Uint64() % uint64(parts))
+		log.Append(nil, record)
+		records = append(records, record)
+		time.Sleep(time.Duration(i%2) * time.Millisecond)
+	}
+	time.Sleep(time.Second)
+	holders = log.Replicas()
+	last, err := set.Yield(log, set.OpenBlobs())
+	c.must(err)
+	split := stream.Handover{Last: []stream.CommitRequest{last}, Replaces: []stream.Owner{owner}, SharesLog: true}
+	for i := range stream.SetID(parts) {
+		split.Successors = append(split.Successors, stream.Successor{Owner: stream.Owner{Set: 2 + i, Epoch: 1}})
+	}
+	c.must(c.streams.HandOver(split))
+	return records, holders
+}
+
+func TestEachPartOfASplitReadsOnlyItsShareOfTheLog(t *testing.T) {
+	const parts = 8
+	for name, tc := range map[string]struct {
+		sifting, stalled int // Of the holders. The writer's own node is the last.
+		readsAll         bool
+		within           time.Duration
+	}{
+		"every holder sifts":      {sifting: 3, within: 100 * time.Millisecond},
+		"two holders are silent":  {sifting: 3, stalled: 2, within: 2 * time.Second},
+		"only one holder sifts":   {sifting: 1, within: 100 * time.Millisecond},
+		"none sifts for any part": {readsAll: true, within: 200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, stop := context.WithCancel(t.Context())
+				defer time.Sleep(time.Minute)
+				defer stop()
+				c := newCluster(ctx, t)
+				names := []string{"a", "b", "c", "d", "e", "f"}
+				c.do("cluster", names)
+				records, holders := c.writeSharedLog(parts)
+				for _, holder := range holders[:tc.sifting] {
+					client := c.nodes[holder].client
+					stream.Sift.Serve(client.config.Endpoint, func(ctx context.Context, request stream.SiftRequest) (stream.Sifted, error) {
+						return Sift(ctx, client, request, byFirstByte)
+					})
+				}
+				reader := names[slices.IndexFunc(names, func(name string) bool { return !slices.Contains(holders, name) })]
+				for _, holder := range holders[:tc.stalled] {
+					c.network.Cut(holder, reader)
+				}
+
+				c.network.SetBandwidth(reader, 100<<20)
+				before, _ := c.network.Carried(reader)
+				for part := range byte(parts) {
+					node, began := reader, time.Now()
+					if part == 0 {
+						node = "a"
+					}
+					c.expectShare(node, part, records)
+					if took := time.Since(began); took > tc.within {
+						t.Errorf("part %d took %v", part, took)
+					}
+				}
+				after, _ := c.network.Carried(reader)
+				if logBytes := len(slices.Concat(records...)); (after-before > logBytes) != tc.readsAll {
+					t.Errorf("the parts received %d bytes of a log of %d", after-before, logBytes)
+				}
+			})
+		})
+	}
+}
+
+func (c *cluster) expectShare(node string, part byte, records [][]byte) {
+	set, _, err := c.nodes[node].client.Acquire(c.ctx, stream.Owner{Set: 2 + stream.SetID(part), Epoch: 1})
+	c.must(err)
+	keys := stream.Keys{Start: []byte{part}}
+	set.Share = Share{byFirstByte, keys}
+	log, unconfirmed, err := set.ReplayLog(0, func(record []byte) error {
+		if want, _ := byFirstByte(nil, records[0], keys); !bytes.Equal(record, want) {
+			return rpc.Errorf(rpc.Invalid, "it has %d bytes, want %d", len(record), len(want))
+		}
+		records = records[1:]
+		return nil
+	})
+	c.must(err)
+	if len(records)+len(unconfirmed) > 0 {
+		c.Errorf("part %d lacks %d records, and has %d in doubt", part, len(records), len(unconfirmed))
+	}
+	// What one part lets go of stays for the others.
+	c.must(set.Commit([]byte("root"), log.Unneeded(1<<32)))
+	log.Close()
+}
+
+func TestTwoSetsWithLogsAreNotMerged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer stop()
+		c := newCluster(ctx, t)
+		c.do("cluster", []string{"a", "b", "c"})
+		c.writeSharedLog(2)
+		merge := stream.Handover{SharesLog: true, Successors: []stream.Successor{{Owner: stream.Owner{Set: 4, Epoch: 1}}}}
+		for _, owner := range []stream.Owner{{Set: 2, Epoch: 1}, {Set: 3, Epoch: 1}} {
+			merge.Last, merge.Replaces = append(merge.Last, stream.CommitRequest{Owner: owner, Sequence: 1}), append(merge.Replaces, owner)
+		}
+		if err := c.streams.HandOver(merge); rpc.CodeOf(err) != rpc.Invalid {
+			t.Errorf("the merge gave %v", err)
+		}
+	})
+}
