@@ -509,8 +509,38 @@ Neither has been run. These are the eleventh run's costs, multiplied. A complete
 
 ## The twelfth run
 
-The reference program's nodes now stay until every generator has finished. The question for the eleventh run's layout is whether a run is then valid, and where each tenth of a second of the surge goes before anything has been changed for it. One machine has neither 200 front-ends nor owners whose tunnels fill.
-Ten machines first show whether generators that spin on all but one of their processors lose less time than those that spin on all.
+The reference program's nodes now stay until every generator has finished. The question for the eleventh run's layout was whether a run is then valid, and where each tenth of a second of the surge goes before anything has been changed for it. One machine has neither 200 front-ends nor owners whose tunnels fill.
+
+A rehearsal on loopback failed on the checkers' gaps, of up to 9.9 s, with eight nodes on two saturated cores. One on ten machines failed on the lost rack's p99, as a cluster does that loses a fifth of its ranges at once.
+It also showed that a generator that spins on five processors of six loses 0 to 1% of its time, and one that spins on all loses 6%. So the large run's generators spun on five, and ran there.
+
+This was 8ad316c6, and took 185 core-hours. **It failed and was void, since two generators fell seconds behind, and seven more began their requests late.** Both checkers passed, no request failed, no answer was wrong, and no range failed over without a fault.
+The reference program was measured, with a p99 of 84 ms, and no generator lost over a quarter of its time.
+
+| from | p50, ms | p99 | the gap | p99 with the two | their gap | CPU a request | splits and moves | failovers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 18 | 72 | 1.0 s | 4,456 | 5.2 s | 897 µs | 15 | 0 |
+| the hot depot | 20 | **221** | 2.5 | 3,867 | 4.6 | 893 | 50 | 0 |
+| the stalled owner | 21 | 102 | 1.6 | 3,080 | 6.6 | 911 | 62 | 6 |
+| the lost rack | 22 | 135 | 3.9 | 3,408 | 6.4 | 950 | 69 | 42 |
+
+The first columns leave those two out, which the judge does not. Even so the surge would have failed. The median generator's p99 in its first five seconds was 901, 500, 246, 344 and 180 ms.
+
+## Spinning threads held the generators up
+
+The late generators used half of a core each, and lost under a tenth of their time. So the question for forty machines was whether the spinning threads were in their way. Each of those had been started in a session of its own. Linux then gives it a group with a full share of its processor, whatever its class.
+
+Four generators offered 7,500 requests/s each, for 15 s at a time, and each tried every way of idling once. That took 16 core-hours.
+
+| idle processors | p50, ms | p99 | the mean second's lateness at p99, ms | % stolen |
+| --- | --- | --- | --- | --- |
+| halt | 10.8 to 12.0 | 28 to 32 | 0.4 to 1.0 | 1 to 8 |
+| poll in the kernel | 10.5 to 12.3 | 28 to 32 | 0.5 to 1.1 | 2 to 6 |
+| run a thread in `SCHED_IDLE` | 11.0 to 12.5 | 29 to 32 | 3.6 to 16.8 | 2 to 3 |
+| run such a thread in its own group, as in the twelfth run | **16 to 20** | **44 to 319** | 6.6 to 15.8 | 1 |
+
+So the fault was ours, and it may also explain the 10 ms that spinning seemed to add in the eleventh run. Even within the group, a spinning thread makes a generator late, probably because its loops offer their cores to whatever is queued there.
+Generators now poll in the kernel on five processors of six, which needs no thread. These hosts were too quiet to show whether that keeps the theft down as well.
 
 ## What is left
 
