@@ -11,6 +11,9 @@ import (
 // PrepareHeap does nothing on this system.
 func PrepareHeap(_, _ int64) {}
 
+// ReleaseProgramPages does nothing on this system.
+func ReleaseProgramPages() {}
+
 // ShortenTimeSlices does nothing on this system.
 func ShortenTimeSlices() {}
 

@@ -102,6 +102,7 @@ func tuneRuntime(config *Config) {
 		host.RaisePriority()
 		return // The managers' memory grows with the cluster, and has no budget.
 	}
+	host.ReleaseProgramPages()
 	wait.AlignTicks()
 	host.ForgoPreemptionWhileBusy()
 	buffer.KeepAtMost(config.memoryBudget() / recycledDivisor)

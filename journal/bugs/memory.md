@@ -132,11 +132,25 @@ Commit 3a0be1be makes three changes. They were measured only together.
 
 All 32 runs since peaked at 112 to 127 MiB, with a median of 117. With a budget of 256, a hundred writers took their owner to 243, 246 and 247.
 
+## Pages that only the start touched
+
+The margin at 128 MiB stayed thin: the heap may take 84, and the program's own file took 37 to 39. A node that had served nothing already had 36 of those, since every library in the program is initialized, etcd's included, and the kernel maps the neighbours of each page that is touched.
+A storage node now releases the file's unchanged pages as it starts, and gets back from the kernel's cache only those that it uses (`TestPagesAreReleasedUnlessTheyHaveBeenChanged`). The heap's limit is the same.
+
+| on four busy cores | the file's pages | the highest node's peak |
+| --- | --- | --- |
+| the largest batches, before | 37 to 39 MiB | 122, 126, 122, 129 and 135 MiB |
+| after | 27 to 29 | 116, 112, 110, 112 and 116 |
+| 4,096 clients, before | 38 to 39 | 118 |
+| after | 29 | 109 |
+
+The kernel could have reclaimed those pages under pressure, so a machine gains less than its figures for resident memory do. A lower limit for the heap would have cost collections, and was not tried.
+
 ## Left
 
-The margin at 128 MiB is thin, and the usual peak did not fall. A fault that came once in seventeen runs would also miss 32 runs one time in seven, so those runs alone do not prove the fix.
+A fault that came once in seventeen runs would also miss 32 runs one time in seven, so those runs alone do not prove the fix of the limit. On busy cores an owner's heap still passes its limit by up to 13 MiB.
 
-A budget of under 128 MiB only shrinks the caches, as the reference says, since the program's own pages take 38. To refuse such budgets would keep a cluster from starting on a small machine.
+A budget of under 128 MiB only shrinks the caches, as the reference says, since the program's own pages take 29. To refuse such budgets would keep a cluster from starting on a small machine.
 
 The rest has not been seen to take a node of 200 MiB or more past its budget.
 
