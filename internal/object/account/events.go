@@ -79,11 +79,12 @@ func (e Events) Watches() (watches []blob.Watch) {
 	return watches
 }
 
+// feedRules leave the manifests, by which a reader that has fallen behind finds its place.
 func (e Events) feedRules() []blob.Rule {
 	if e.KeepFeed == 0 {
 		return nil
 	}
-	return []blob.Rule{{Container: blob.FeedContainer, Prefix: "log/", BlobAge: e.KeepFeed}, {Container: blob.FeedContainer, Prefix: "idx/", BlobAge: e.KeepFeed}}
+	return []blob.Rule{{Container: blob.FeedContainer, Prefix: "log/", BlobAge: e.KeepFeed}}
 }
 
 // withoutURLs is for backups. A webhook's URL may hold a secret, and a trial restore must not call the original's webhooks.

@@ -57,8 +57,7 @@ func (r Rule) cools(e *Status) bool {
 // So is one with uncommitted blocks, which nothing would keep. If it has left one for lack of room, or to an import,
 // it does the rest, and returns a catalog.PassedOver.
 //
-// A reader of the change feed goes on from the last file that it has read, and finds nothing once that has gone.
-// So a file of the feed goes only when its successor has expired too.
+// The files of the change feed go later. See expiredOfFeed.
 func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []byte, deleted int64, err error) {
 	deleting, unfailed := errgroup.WithContext(ctx)
 	var count atomic.Int64
@@ -66,7 +65,9 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 	listing := &Listing{Prefix: rule.Prefix, From: from, Limit: sweepBatch, Versions: rule.VersionAge > 0}
 	list := func(visit func(*Entry)) (Progress, error) { return t.List(ctx, listing, visit) }
 	deleting.SetLimit(ungroupedConcurrency)
-	if t.Format.AtLeast(format.V9) && t.Name != FeedContainer {
+	if t.Name == FeedContainer {
+		list = func(visit func(*Entry)) (Progress, error) { return t.expiredOfFeed(ctx, listing, rule, visit) }
+	} else if t.Format.AtLeast(format.V9) {
 		t.Grouper = new(Grouper)
 		deleting.SetLimit(sweepConcurrency)
 		listing.From = slices.MaxFunc([][]byte{from, keys.AppendEscaped(nil, rule.Prefix)}, bytes.Compare)
@@ -74,19 +75,12 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 			return t.list(ctx, listDueCommand, listing, &listDueArgs{listing, rule}, visit)
 		}
 	}
-	var previous *expired
 	_, err = list(func(e *Entry) {
 		var due *expired
 		if deletes, cools := rule.expires(&e.Status), rule.cools(&e.Status); deletes || cools {
 			due = &expired{Ref{Container: t, Name: string(e.Name)}, e.Modified, deletes, cools}
 			if e.Superseded != 0 {
 				due.Version = e.Version
-			}
-		}
-		if t.Name == FeedContainer {
-			due, previous = previous, due
-			if previous == nil {
-				return
 			}
 		}
 		if due == nil {

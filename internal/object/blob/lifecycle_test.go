@@ -1,18 +1,22 @@
 package blob
 
 import (
-	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"strake/internal/object/access"
-	"strake/test/known"
 	"strake/test/must"
 )
 
 func (f *fixture) sweepLeaves(want ...string) {
 	f.Helper()
-	_, _, err := f.ref.Container.Sweep(f.Context(), Rule{BlobAge: keep}, nil)
+	f.sweepByLeaves(Rule{BlobAge: keep}, want...)
+}
+
+func (f *fixture) sweepByLeaves(rule Rule, want ...string) {
+	f.Helper()
+	_, _, err := f.ref.Container.Sweep(f.Context(), rule, nil)
 	f.ok(nil, err)
 	var left []string
 	f.ok(f.ref.Container.List(f.Context(), &Listing{Limit: sweepBatch}, func(e *Entry) { left = append(left, string(e.Name)) }))
@@ -65,27 +69,27 @@ func TestARuleCoolsWhatItMayNotDelete(t *testing.T) {
 	}
 }
 
-// Python's reader passes over the feed's files until it meets the one in its token, and goes on from there.
-func TestAReaderThatHasFallenBehindTheFeedGoesOn(t *testing.T) {
-	const token = "log/1"
+// A reader whose file has gone passes over the rest of that hour, so the rest must have expired too.
+func TestAnHourOfTheFeedExpiresAsAWhole(t *testing.T) {
+	const short = time.Minute
 	f := newFixture(t)
 	f.ref.Container.Name = FeedContainer
 	f.ok(f.ref.Container.Create(t.Context(), nil, access.Private))
-	for _, name := range []string{token, "log/2", "log/3"} {
-		f.store.Advance(keep)
-		f.ref.Name = name
-		f.write(name)
+	write := func(names ...string) {
+		for _, f.ref.Name = range names {
+			f.write("a change")
+		}
 	}
-	_, _, err := f.ref.Container.Sweep(t.Context(), Rule{BlobAge: keep}, nil)
-	f.ok(nil, err)
-	var listed []string
-	f.ok(f.ref.Container.List(t.Context(), &Listing{Limit: sweepBatch}, func(e *Entry) { listed = append(listed, string(e.Name)) }))
-	if !slices.Contains(listed, "log/3") {
-		t.Fatalf("the feed has only %q", listed)
+	leaves := func(after time.Duration, want ...string) {
+		t.Helper()
+		f.store.Advance(after)
+		f.sweepByLeaves(Rule{BlobAge: short}, want...)
 	}
-	var symptom error
-	if !slices.Contains(listed, token) {
-		symptom = fmt.Errorf("a reader that looks for %s passes over all of %q, with no error", token, listed)
-	}
-	known.Bug(t, "feed-reader-stranded", symptom)
+	write("log/1/0", "log/1/1")
+	leaves(2*short, "log/1/0", "log/1/1") // The hour may gain more.
+	write("log/1/2", "log/2/0")
+	leaves(0, "log/1/0", "log/1/1", "log/1/2", "log/2/0")
+	write("log/2/1")
+	leaves(2*short, "log/2/0", "log/2/1")
+	leaves(feedHour, "log/2/1")
 }

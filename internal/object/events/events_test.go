@@ -366,6 +366,60 @@ func TestRivalPublishersWriteEachEventOnce(t *testing.T) {
 	}
 }
 
+// resumeFeed returns the files that Python's reader finds after the one in its token. It passes over names until it meets the token's.
+func (w *world) resumeFeed(manifest, file string) (later []string) {
+	from := func(names []string, name string) []string {
+		if n := slices.Index(names, name); n >= 0 {
+			return names[n:]
+		}
+		return nil
+	}
+	for _, name := range from(w.listFeed("idx/segments/"), manifest) {
+		var segment struct{ ChunkFilePaths []string }
+		must.Succeed(w, json.Unmarshal(w.download(name), &segment))
+		files := w.listFeed(strings.TrimPrefix(segment.ChunkFilePaths[0], blob.FeedContainer+"/"))
+		if name == manifest {
+			files = from(files, file)
+		}
+		later = append(later, files...)
+	}
+	return slices.DeleteFunc(later, func(name string) bool { return name == file })
+}
+
+func TestAReaderThatHasFallenBehindTheFeedGoesOn(t *testing.T) {
+	for _, keep := range []time.Duration{20 * time.Second, 2 * time.Hour} {
+		w, random := newWorld(t), rand.New(rand.NewPCG(1, uint64(keep)))
+		must.Get(w.registry.SetChangeFeed(t.Context(), owner, endpoint, true, keep))
+		rules := must.Get(must.Get(account.Load(t.Context(), w.store, account.Snapshot{})).JobsOf(owner)).BlobRules
+		var manifests, files []string // A reader's token after each change.
+		var written []time.Duration
+		var now time.Duration
+		for range 30 {
+			w.put("a")
+			w.drain(w.publish, w.spooled(FeedChannel))
+			manifests, files, written = append(manifests, slices.Max(w.listFeed("idx/"))), append(files, slices.Max(w.listFeed("log/"))), append(written, now)
+			pause := time.Duration(random.Int64N(int64(time.Hour))) >> (8 * random.IntN(2))
+			w.store.Advance(pause)
+			now += pause
+			for _, rule := range rules {
+				_, _, err := w.feedContainer().Sweep(t.Context(), rule, nil)
+				must.Succeed(t, err)
+			}
+			for reader := range files {
+				found := w.resumeFeed(manifests[reader], files[reader])
+				for later := reader + 1; later < len(files); later++ {
+					if now-written[later] < keep && !slices.Contains(found, files[later]) {
+						t.Fatalf("with %s kept, a reader that has read %s finds %q, and not %s", keep, files[reader], found, files[later])
+					}
+				}
+			}
+		}
+		if left := w.listFeed("log/"); len(left) > len(files)/2 {
+			t.Errorf("with %s kept, %q are left", keep, left)
+		}
+	}
+}
+
 func TestTheFeedsContainerGoesOnlyWhileTheFeedIsOff(t *testing.T) {
 	w := newWorld(t)
 	w.setFeed(true)

@@ -303,7 +303,7 @@ func TestARuleWhoseContainerHasGoneIsNotStalled(t *testing.T) {
 				t.Fatalf("the report is %q, and should name %d rules", stalled, want)
 			}
 		}
-		expectStalled(3)
+		expectStalled(2)
 		must.Succeed(t, errors.Join(w.scans.Delete(t.Context(), blob.Conditions{}), w.feed.Delete(t.Context(), blob.Conditions{})))
 		isLost.Store(false)
 		expectStalled(0)
