@@ -34,7 +34,11 @@ func (r *restore) startOverAfterLoss(ctx context.Context) error {
 		return err
 	}
 	if least == r.state.LeastVersion {
-		if err := r.checkHasBytes(ctx); !errors.Is(err, site.ErrBytesLost) {
+		err := r.checkHasBytes(ctx)
+		if err == nil && r.state.Generations != nil { // An earlier run may have had a leader that recorded no forced seal.
+			err = r.checkLoadedBlobs(func(within keys.Interval) error { return site.CheckSeals(ctx, r.Leader, r.Accounts.Executor, within) })
+		}
+		if !errors.Is(err, site.ErrBytesLost) {
 			return err
 		}
 	}
@@ -59,13 +63,17 @@ func (r *restore) checkHasBytes(ctx context.Context) error {
 	if len(lost) == 0 {
 		return err
 	}
+	return r.checkLoadedBlobs(func(within keys.Interval) error { return lost.CheckUnused(ctx, r.Accounts.Executor, within) })
+}
+
+func (r *restore) checkLoadedBlobs(check func(keys.Interval) error) error {
 	for _, m := range r.withoutAppeared(r.mappings(r.stagings())) {
-		if err == nil && m.Blobs {
-			err = lost.CheckUnused(ctx, r.Accounts.Executor, keys.Prefixed(m.To))
+		if !m.Blobs {
+			continue
 		}
-	}
-	if err != nil {
-		return fmt.Errorf("%w; run this again, which loads anew what is lost", err)
+		if err := check(keys.Prefixed(m.To)); err != nil {
+			return fmt.Errorf("%w; run this again, which loads anew what is lost", err)
+		}
 	}
 	return nil
 }

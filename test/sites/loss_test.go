@@ -12,7 +12,6 @@ import (
 	"strake/internal/object/site"
 	"strake/internal/partition"
 	"strake/test/harness"
-	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -114,7 +113,16 @@ func stop(l *replication.Link) error {
 	return nil
 }
 
-// A leader of 0.9.0 raises no least version for a forced seal of bytes. The test leaves the link as that does, with no sign of the loss.
+// asIfLinkedByAnEarlierRelease leaves the secondary's link as 0.9.0 does, whose leader raises no least version for a forced seal of bytes.
+func (p *pair) asIfLinkedByAnEarlierRelease() {
+	must.Get(p.To.Accounts.ChangeLinkAt(p.Context(), p.Account, func(least uint64, l *replication.Link) error {
+		l.LeastVersion, l.SealsRecorded = least, false
+		return nil
+	}))
+	p.secondary.AwaitHealthy()
+	p.awaitSync()
+}
+
 func TestNoFailoverGoesToBytesThatAnEarlierReleaseHasGivenUp(t *testing.T) {
 	withPair(t, func(p *pair) {
 		ctx := p.Context()
@@ -123,19 +131,55 @@ func TestNoFailoverGoesToBytesThatAnEarlierReleaseHasGivenUp(t *testing.T) {
 		p.awaitSync()
 		p.secondary.LoseBlobBytes()
 		p.secondary.ForceSeals()
-		must.Get(p.To.Accounts.ChangeLinkAt(ctx, p.Account, func(least uint64, l *replication.Link) error {
-			l.LeastVersion = least
-			return nil
-		}))
-		p.secondary.AwaitHealthy()
-		p.awaitSync()
+		p.asIfLinkedByAnEarlierRelease()
 
-		var symptom error
-		if err := p.FailOver(ctx); err != nil {
-			p.Log(err)
-		} else if _, err := p.get(own(p.secondary), "a"); err != nil {
-			symptom = fmt.Errorf("the failover succeeded, and a blob gets %d at the new primary", statusOf(err))
-		}
-		known.Bug(p, "old-seal-passes-failover", symptom)
+		p.expectError(p.FailOver(ctx), "given up by a forced seal")
+		p.expectError(p.To.Seize(ctx, p.Account), "--accept-data-loss")
+		p.expectBlob(p.primary.Clients(), "a", scan)
+		must.Succeed(p, p.put(p.primary.Clients(), "b", nil))
+
+		must.Succeed(p, p.From.Unlink(ctx, p.Account))
+		p.link()
+		must.Succeed(p, p.FailOver(ctx))
+		p.expectBlob(p.secondary.Clients(), "a", scan)
 	})
+}
+
+func TestAnEarlierReleasesLinkFailsOverIfNoSealHasCutItsBytes(t *testing.T) {
+	withPair(t, func(p *pair) {
+		p.link()
+		for _, s := range []site.Site{p.From, p.To} {
+			if !must.Get(account.Load(p.Context(), s.Accounts.Executor, account.Snapshot{})).LinkOf(p.Account).SealsRecorded {
+				p.Error("a failover would read all the rows of a new link")
+			}
+		}
+		must.Succeed(p, p.put(own(p.primary), "sealed", scan))
+		p.awaitSync()
+		p.secondary.RestartStorage()
+		must.Succeed(p, p.put(own(p.primary), "open", scan))
+		p.asIfLinkedByAnEarlierRelease()
+		must.Succeed(p, p.FailOver(p.Context()))
+		p.expectBlob(p.secondary.Clients(), "sealed", scan)
+	})
+}
+
+func TestNoFailoverAdvisesDiscardingASiteWhileTheOtherHasLostDataToo(t *testing.T) {
+	for name, ready := range losses {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, func(p *pair) {
+				p.link()
+				strike := ready(p.primary)
+				must.Succeed(p, p.put(own(p.primary), "a", scan))
+				p.awaitSync()
+				p.secondary.LoseBlobBytes()
+				p.secondary.ForceSeals()
+				p.expectError(p.FailOver(p.Context()), "--discard")
+				strike()
+				err := p.FailOver(p.Context())
+				if p.expectError(err, "discard neither"); strings.Contains(err.Error(), "--discard") {
+					p.Error(err)
+				}
+			})
+		})
+	}
 }

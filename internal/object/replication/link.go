@@ -27,6 +27,8 @@ type Link struct {
 
 	// LeastVersion is this site's partition.Tx.LeastVersion when the link was made, or when a promotion accepted its losses.
 	LeastVersion uint64 `cbor:"LeastVersion"`
+	// SealsRecorded says that this site had format 10 by then, so that every forced seal since has raised that number.
+	SealsRecorded bool `cbor:"SealsRecorded,omitempty"`
 
 	Secret    []byte   `cbor:"Secret"`    // Both sites show it to the other. It is empty once the link has been ended.
 	Peers     []string `cbor:"Peers"`     // The account's Blob endpoints at the other site.

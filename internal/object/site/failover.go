@@ -110,9 +110,8 @@ func (p Pair) callOff(ctx context.Context, from replication.Link, cause error) e
 const lossSinceLink = "has had a rebuild of its coordinators, a forced recovery or a forced seal since the link was made"
 
 var (
-	errPrimaryHasLost   = errors.New("the primary " + lossSinceLink + ", so the secondary may have the only copy of some writes; promote it, or copy those back before you link the account again")
-	errSecondaryHasLost = errors.New("the secondary " + lossSinceLink + ", so it may lack writes; unlink the account at the primary, and link it again with --discard")
-	errMayLackWrites    = errors.New("it " + lossSinceLink + ", and may lack writes of any age")
+	errPrimaryHasLost = errors.New("the primary " + lossSinceLink + ", so the secondary may have the only copy of some writes; promote it, or copy those back before you link the account again")
+	errMayLackWrites  = errors.New("it " + lossSinceLink + ", and may lack writes of any age")
 )
 
 // checkFit comes first, and again just before the primary gives way. It calls the failover off if the secondary is not fit to take over.
@@ -121,10 +120,12 @@ func (p Pair) checkFit(ctx context.Context, from replication.Link) error {
 	if err != nil {
 		return err
 	}
-	switch primary, secondary := first.LinkOf(p.Account), second.LinkOf(p.Account); {
+	primary, secondary := first.LinkOf(p.Account), second.LinkOf(p.Account)
+	primaryHasLost := primary.PredatesLoss(first.LeastVersion())
+	switch {
 	case secondary.PredatesLoss(second.LeastVersion()):
-		return p.callOff(ctx, from, errSecondaryHasLost)
-	case primary.PredatesLoss(first.LeastVersion()): // It is left as it is, since the other may be the better one to take writes.
+		return p.refuseSecondary(ctx, from, primaryHasLost, errors.New("the secondary "+lossSinceLink+", so it may lack writes"), "")
+	case primaryHasLost: // It is left as it is, since the other may be the better one to take writes.
 		return errors.Join(errPrimaryHasLost, first.CheckOpen(p.Account))
 	case first.IsClosed(p.Account):
 		return first.CheckOpen(p.Account)
@@ -133,12 +134,30 @@ func (p Pair) checkFit(ctx context.Context, from replication.Link) error {
 		return p.callOff(ctx, from, cause)
 	}
 	if err := p.To.checkHasBytes(ctx, p.Account); errors.Is(err, ErrBytesLost) {
-		return p.callOff(ctx, from, fmt.Errorf("at the secondary, %w; bring its nodes back, or unlink the account at the primary, and link it again with --discard", err))
+		return p.refuseSecondary(ctx, from, false, fmt.Errorf("at the secondary, %w", err), "bring back any of its nodes that are down, or else ")
 	} else if err != nil {
 		return err
 	}
 	return p.checkNoLead(ctx)
 }
+
+// refuseSecondary advises discarding a secondary that has lost data only if the primary is known to have lost none.
+func (p Pair) refuseSecondary(ctx context.Context, from replication.Link, primaryHasLost bool, loss error, firstTry string) error {
+	cause := p.callOff(ctx, from, loss) // First, since the look at the primary may take long.
+	if !errors.Is(cause, loss) {
+		return cause
+	}
+	doubt := errors.New("it " + lossSinceLink)
+	if !primaryHasLost {
+		doubt = p.From.checkHasBytes(ctx, p.Account)
+	}
+	if doubt != nil {
+		return fmt.Errorf("%w; nor is the primary sure to be whole: %v; %s", cause, doubt, keepBoth)
+	}
+	return fmt.Errorf("%w; %sunlink the account at the primary, and link it again with --discard", cause, firstTry)
+}
+
+const keepBoth = "each site may have the only copy of something, so discard neither until you have copied that"
 
 func (s Site) checkHasBytes(ctx context.Context, name string) error {
 	if s.AcceptDataLoss || s.Audit == nil {

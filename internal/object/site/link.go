@@ -51,13 +51,13 @@ func (p Pair) link(ctx context.Context, discard bool) error {
 	if err != nil {
 		return err
 	}
-	least, err := LeastVersion(ctx, p.From.Accounts.Executor, p.Account)
+	least, sealsRecorded, err := p.From.lossesSoFar(ctx, p.Account)
 	if err != nil {
 		return err
 	}
 	_, err = p.From.change(ctx, p.Account, from, func(l *replication.Link) {
 		*l = l.Next(partition.SiteRole{Term: to.Site.Term, Role: partition.Primary})
-		l.Seeding, l.Secret, l.LeastVersion, l.Past = true, to.Secret, least, 0
+		l.Seeding, l.Secret, l.LeastVersion, l.SealsRecorded, l.Past = true, to.Secret, least, sealsRecorded, 0
 		p.To.introduce(l)
 	})
 	if err != nil {
@@ -190,7 +190,7 @@ func (p Pair) claim(ctx context.Context, from, to replication.Link, discard bool
 
 // makeSecondary wipes the second site, and gives it the account's keys and settings.
 func (p Pair) makeSecondary(ctx context.Context, from, to replication.Link) (replication.Link, error) {
-	least, err := LeastVersion(ctx, p.To.Accounts.Executor, p.Account)
+	least, sealsRecorded, err := p.To.lossesSoFar(ctx, p.Account)
 	if err == nil {
 		to, err = p.To.wipe(ctx, p.Account, to, max(from.Site.Term, to.Site.Term)+1)
 	}
@@ -199,6 +199,7 @@ func (p Pair) makeSecondary(ctx context.Context, from, to replication.Link) (rep
 	}
 	to, err = p.To.change(ctx, p.Account, to, func(l *replication.Link) {
 		l.Site, l.Deposed, l.Lineage, l.LeastVersion = l.Site.Then(partition.Secondary), false, from.Lineage, least
+		l.SealsRecorded = sealsRecorded
 		p.From.introduce(l)
 	})
 	if err != nil {

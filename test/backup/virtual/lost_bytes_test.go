@@ -5,11 +5,13 @@ import (
 	"context"
 	"io"
 	"testing"
+	"time"
 
 	"strake/internal/backup"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wire"
 	"strake/test/harness"
 	"strake/test/must"
 )
@@ -27,18 +29,37 @@ func (b beforeCommand) Execute(ctx context.Context, command *partition.Command, 
 	return b.Executor.Execute(ctx, command, request)
 }
 
+// unrecorded shows a least version that never rises, as after a seal that a leader of 0.9.0 has forced.
+type unrecorded struct{ partition.Executor }
+
+func (u unrecorded) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if command.Name == "site.least-version" {
+		return wire.AppendInt(wire.AppendUint(nil, 0), time.Now().UnixNano()), nil
+	}
+	return u.Executor.Execute(ctx, command, request)
+}
+
+const byAnEarlierRelease = "in a seal that an earlier release has forced"
+
 // The cluster's own copy of the blob is lost too, and stays so, which must not hold the restore up.
 func TestARestoreLoadsAgainTheBytesThatTheClusterHasLost(t *testing.T) {
 	for name, lose := range map[string]func(*harness.Cluster){
 		"in a forced seal":   func(c *harness.Cluster) { c.LoseBlobBytes(); c.ForceSeals() },
+		byAnEarlierRelease:   func(c *harness.Cluster) { c.LoseBlobBytes(); c.ForceSeals() },
 		"in a sealed extent": func(c *harness.Cluster) { c.RestartStorage(); c.LoseBlobBytes() },
 	} {
 		for when, isInterrupted := range map[string]bool{"between two runs": true, "as it publishes": false} {
+			if name == byAnEarlierRelease && !isInterrupted { // Such a run is over before the cluster has been upgraded.
+				continue
+			}
 			t.Run(name+", "+when, func(t *testing.T) {
 				harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
 					ctx, blobs, scan := t.Context(), c.Clients().Blobs, bytes.Repeat([]byte("scan"), 75_000)
 					reached, released := make(chan struct{}), make(chan struct{})
 					backups := c.Backups(func(e partition.Executor) partition.Executor {
+						if name == byAnEarlierRelease {
+							e = unrecorded{e}
+						}
 						return beforeCommand{e, func(name string) error {
 							if name != "catalog.publish" {
 								return nil
