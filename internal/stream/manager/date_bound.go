@@ -15,6 +15,9 @@ const (
 	// The date bound is raised so much further than was asked, so that the nodes write it at most once in that time.
 	dateBoundLead = time.Second
 
+	// A bound that has stopped rising, as in an outage of the second site, is sent again so often, since disks may be replaced meanwhile.
+	dateBoundRepeat = 2 * time.Second
+
 	// Once enough nodes have answered, the others have dateBoundGrace from the start of a round.
 	dateBoundGrace, dateBoundTimeout = 500 * time.Millisecond, 5 * time.Second
 )
@@ -30,7 +33,8 @@ type dateKeeper struct {
 
 	// Whoever has the turn may use these.
 	stored, highest base.Ticks
-	lastRecall      uint64 // The last of those rounds that has succeeded.
+	sent            time.Time // When the nodes were last given the stored one.
+	lastRecall      uint64    // The last of those rounds that has succeeded.
 }
 
 func (k *dateKeeper) raise(ctx context.Context, at base.Ticks) (none rpc.None, err error) {
@@ -39,13 +43,17 @@ func (k *dateKeeper) raise(ctx context.Context, at base.Ticks) (none rpc.None, e
 	}
 	defer k.turn.Release()
 	if at <= k.stored {
+		if time.Since(k.sent) >= dateBoundRepeat {
+			k.sent = time.Now()
+			k.askNodes(k.stored, func(int, int) bool { return true })
+		}
 		return none, nil
 	}
 	at += base.Ticks(dateBoundLead / base.Tick)
 	if !k.askNodes(at, func(answered, _ int) bool { return answered >= stream.Replicas }) {
 		return none, rpc.Errorf(rpc.Unavailable, "nodes in three racks could not store the date bound")
 	}
-	k.stored = at
+	k.stored, k.sent = at, time.Now()
 	return none, nil
 }
 

@@ -35,6 +35,20 @@ func TestOneDiskKeepsTheDateBoundForTheNextLeader(t *testing.T) {
 	})
 }
 
+// The linker asks for the same bound in each of its rounds, for as long as the second site is away.
+func TestDisksThatAreReplacedInTurnKeepTheDateBound(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		call(c.leaderState, stream.RaiseDateBound, someDate)
+		for _, id := range []string{"a1", "b1", "c1", "d1"} {
+			c.restartWith(id, disktest.Image{})
+			time.Sleep(3 * time.Second)
+			call(c.leaderState, stream.RaiseDateBound, someDate)
+		}
+		c.newTerm()
+		c.wantDateBound(someDate)
+	})
+}
+
 func TestTheDateBoundIsStoredInThreeRacksAndWaitsForNoOther(t *testing.T) {
 	withCluster(t, 4, 1, func(c *cluster) {
 		c.network.Isolate("a1")
