@@ -49,7 +49,9 @@ func (c rivals) judgeClaims(path blob.Ref, ids []string) (p blob.Passage, _ erro
 		case err != nil:
 			return p, err
 		case claimant == nil:
-			p.Void = append(p.Void, id)
+			if err := c.judgeIdleClaim(&p, path, id); err != nil {
+				return p, err
+			}
 		case c.mayPass(claimant, path):
 			p.Standing = append(p.Standing, id)
 		default:
@@ -57,6 +59,19 @@ func (c rivals) judgeClaims(path blob.Ref, ids []string) (p blob.Passage, _ erro
 		}
 	}
 	return p, nil
+}
+
+// judgeIdleClaim takes a claim that does not count for void, unless it is that of a suspended rename on its destination.
+func (c rivals) judgeIdleClaim(p *blob.Passage, path blob.Ref, id string) error {
+	ctx, release := c.life.Step()
+	defer release()
+	record, err := c.renames.Get(ctx, id)
+	if record != nil && record.Suspended && record.Account == path.Container.Account && record.Destination == pathOf(path) {
+		p.Standing = append(p.Standing, id)
+	} else {
+		p.Void = append(p.Void, id)
+	}
+	return err
 }
 
 // claimant returns the rename that has a claim on path, or nil if the claim does not count.

@@ -108,3 +108,17 @@ func TestNoRenameIsFinishedInAClosedAccount(t *testing.T) {
 		}
 	})
 }
+
+func TestARuleLeavesTheDirectoryThatASuspendedRenameMergesInto(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill("new/")
+		time.Sleep(24 * time.Hour)
+		w.permit("rwd")
+		w.suspendRename()
+		w.expect(http.StatusPreconditionFailed, "DELETE new?recursive=true", "", "If-Match", `"0x1"`) // It locks the directory.
+		w.apply(blob.Rule{BlobAge: 24 * time.Hour})
+		w.expect(http.StatusAccepted, "POST old/a", "", "x-ms-lease-action", "break")
+		w.settle()
+		w.has("new/", "new/a", "new/b")
+	})
+}

@@ -318,6 +318,25 @@ func TestNoDirectoryIsDeletedJustAheadOfTheLastStepOfARenameIntoIt(t *testing.T)
 	}
 }
 
+// The directory's rename cannot wait for the file's lock, so it may be left for a front-end to finish.
+func TestAFileEndsInOnePlaceIfItsDirectoryIsRenamedAmidItsLongRename(t *testing.T) {
+	outOfJob := longWrite{func(w *world) (string, string, []string) {
+		w.fill("job/", "job/other")
+		w.commitLetters("job/source", manyLetters)
+		return "PUT target?mode=legacy", "", from("job/source")
+	}, renameIntoJob.step, renameIntoJob.last}
+	for _, after := range []time.Duration{0, limits.LastEffect, 16 * time.Second} {
+		inStepsWorld(t, func(w *world) {
+			a := w.sendSlowly(outOfJob, time.Second, outOfJob.step, after, func() { t.Log(w.send("PUT done?mode=legacy", "", from("job")...).status) })
+			w.otherFrontend(nil)
+			w.settle()
+			if left := strings.Join(w.names(""), " "); !a.succeeded() || left != "done/ done/other target" {
+				w.Errorf("it got %d %s, and has left %q", a.status, a.body, left)
+			}
+		})
+	}
+}
+
 func TestACreateThatALeaseRefusesMarksNoDirectory(t *testing.T) {
 	for _, leased := range []string{"a", "a/b", "a/b/path"} {
 		for _, resource := range []string{"file", "directory"} {

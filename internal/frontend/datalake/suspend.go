@@ -9,16 +9,17 @@ import (
 )
 
 // Only a client can remove a lease or a snapshot, and none may ever do so. A rename that has waited for maxBlocked is therefore
-// suspended: it gives up its claims, and keeps its record. Front-ends watch it without any lock, and go on with it once nothing is in its way.
+// suspended: it gives up its claim on the source, and keeps its record. Front-ends watch it without any lock, and go on with it once nothing is in its way.
 
-// suspend removes the claims under the source's lock, since another front-end may have taken the rename meanwhile.
+// suspend removes the claim under the source's lock, since another front-end may have taken the rename meanwhile.
+// That on the destination stays. It keeps no request out any more, but keeps rules from the mark, without which the rename would seem never to have begun.
 func (n *renaming) suspend() error {
 	n.life.Renew()
 	return n.withLock(n.source, "", func(source *intentLock) error {
 		if err := n.renames.Suspend(n.life.Context(), n.resumed.ID); err != nil {
 			return err
 		}
-		return n.unclaim(n.life.Context(), n.resumed.ID, source.on, n.path)
+		return n.unclaim(n.life.Context(), n.resumed.ID, source.on)
 	})
 }
 
