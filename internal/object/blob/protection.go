@@ -83,6 +83,12 @@ func (b history) keepsVersionOf(h *head) bool { return b.protection.Versioning |
 
 // keepVersion stores a head as a previous version, which takes over its segments. It returns the version's ID.
 func (b history) keepVersion(h head) Ticks {
+	if _, imported := h.Imported(); imported && h.Version == 0 {
+		// It has its original's time, which may be before the IDs of earlier states. A failed scan does no harm, since a later ID is always right.
+		if later := b.tx.Scan(keys.Interval{Start: b.key(versionRow, int64(h.Modified)), End: b.key(versionRow + 1)}); later.Next() || later.Err() != nil {
+			h.Version = b.now - 1
+		}
+	}
 	h.Version, h.Superseded, h.Lease = cmp.Or(h.Version, h.Modified), b.timerStart(), Lease{}
 	h.key = b.key(versionRow, int64(h.Version))
 	b.save(&h)

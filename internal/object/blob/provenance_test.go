@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -62,4 +63,16 @@ func TestAnEmptyBlobThatWasImportedIsNoFile(t *testing.T) {
 	if f.entries()[0].IsFile() {
 		t.Error("it passes for one of the Data Lake API's")
 	}
+}
+
+func TestAnImportedBlobsVersionComesAfterThoseOfEarlierStates(t *testing.T) {
+	f := newFixture(t)
+	f.ref.Container.Protection.Versioning = true
+	f.write("first")
+	f.ref.Container.Protection.Versioning = false
+	f.ok(nil, f.beginImport())
+	f.ok(nil, f.completeImport(period))
+	f.ref.Container.Protection.Versioning = true
+	f.write("third, and last")
+	f.expectHistory(fmt.Sprintf("version5 version%d blob15", len(some().Last)))
 }
