@@ -90,6 +90,16 @@ func (s *Snapshot) sampleKeys(strideBytes int64) (samples [][]byte, err error) {
 // EachWeight passes the size of each row of the memtables, and of each block of the
 // tables with one of its keys. It reads little but indexes, and counts garbage too.
 func (s *Snapshot) EachWeight(pass func(key []byte, size int64)) error {
+	return s.eachWeight(false, pass)
+}
+
+// EachResourceWeight is EachWeight for a caller that tells a tenant's containers, tables and queues apart.
+// One block may point to the values of dozens, so it reads the tables that point into the log.
+func (s *Snapshot) EachResourceWeight(pass func(key []byte, size int64)) error {
+	return s.eachWeight(true, pass)
+}
+
+func (s *Snapshot) eachWeight(byResource bool, pass func(key []byte, size int64)) error {
 	var m merger
 	var timer slicer
 	m.addBuffers(s.view.buffers, s.seq, false)
@@ -101,7 +111,7 @@ func (s *Snapshot) EachWeight(pass func(key []byte, size int64)) error {
 	}
 	for _, r := range s.view.runs {
 		for _, w := range r.windows {
-			if err := w.eachWeight(s.ctx, pass); err != nil {
+			if err := w.eachWeight(s.ctx, byResource, pass); err != nil {
 				return err
 			}
 			runtime.Gosched()
@@ -110,12 +120,12 @@ func (s *Snapshot) EachWeight(pass func(key []byte, size int64)) error {
 	return nil
 }
 
-// eachWeight spreads the values that were left in the log evenly over the blocks, unless that could charge one tenant for another's.
-func (w *window) eachWeight(ctx context.Context, pass func(key []byte, size int64)) error {
+// eachWeight spreads the values that were left in the log evenly over the blocks, unless that could charge one tenant or resource for another's.
+func (w *window) eachWeight(ctx context.Context, byResource bool, pass func(key []byte, size int64)) error {
 	if !w.hasPointers() {
 		return w.table.EachBlock(ctx, w.Interval, pass)
 	}
-	if w.outside.oneTenant {
+	if w.outside.oneTenant && (!byResource || bytes.Equal(keys.Resource(w.Start), keys.Resource(w.End))) {
 		var blockBytes int64
 		if err := w.table.EachBlock(ctx, keys.Interval{}, func(_ []byte, size int64) { blockBytes += size }); err != nil {
 			return err

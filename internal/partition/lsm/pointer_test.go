@@ -129,6 +129,28 @@ func TestTenantsWeighTheirOwnValuesInTheLog(t *testing.T) {
 	}
 }
 
+func TestResourcesWeighTheirOwnValuesInTheLog(t *testing.T) {
+	const tables, rows, valueBytes = 36, 10, 30_000
+	f := newPointingFixture(t)
+	for table := range tables {
+		for n := range rows {
+			f.put(fmt.Appendf(nil, "acme/table/parcels%d/1/%d\x00", table, n), noise(valueBytes))
+		}
+	}
+	f.flushAll()
+	weights, s := map[string]int{}, f.Latest(t.Context())
+	defer s.Release()
+	f.must(s.EachResourceWeight(func(key []byte, size int64) { weights[string(keys.Resource(key))] += int(size) }))
+	for resource, weight := range weights {
+		if len(weights) != tables || weight < rows*valueBytes || weight > rows*valueBytes*11/10 {
+			t.Errorf("%s weighs %d, and is one of %d", resource, weight, len(weights))
+		}
+	}
+	if len(weights) == 0 || f.Stats().RetainedBytes == 0 {
+		t.Error("no value was left in the log")
+	}
+}
+
 func TestStoredBytesOfPointers(t *testing.T) {
 	source := &valueSource{id: 7, bytes: 1000, values: 5}
 	values := &outside{sources: []sourceUse{{source, 4}}, bytes: 900, oneTenant: true}

@@ -81,7 +81,7 @@ func (s *Server) weighResources(ctx context.Context, request partition.WeighRequ
 		for _, resource := range request.Resources {
 			weights[resource] = r.Collector.ResourceWeight(resource)
 		}
-		return weights, r.weighRows(ctx, func(key []byte, bytes int64) {
+		return weights, r.weighRowsByResource(ctx, func(key []byte, bytes int64) {
 			resource := keys.Resource(key)
 			if i := slices.IndexFunc(request.Resources, func(wanted string) bool { return wanted == string(resource) }); i >= 0 {
 				weights[request.Resources[i]] += bytes
@@ -96,7 +96,7 @@ func weighLargest(prefix string) func(*Range, context.Context) (partition.Weight
 			return nil, err
 		}
 		all, largest := r.Collector.ResourceWeights(), partition.Weights{}
-		err := r.weighRows(ctx, func(key []byte, bytes int64) {
+		err := r.weighRowsByResource(ctx, func(key []byte, bytes int64) {
 			if resource := keys.Resource(key); len(resource) < len(key) { // A block's key may be cut short, even within the name.
 				all[string(resource)] += bytes
 			}
@@ -125,6 +125,12 @@ func (r *Range) weighRows(ctx context.Context, add func(key []byte, bytes int64)
 	snapshot := r.Tree.Latest(ctx)
 	defer snapshot.Release()
 	return snapshot.EachWeight(add)
+}
+
+func (r *Range) weighRowsByResource(ctx context.Context, add func(key []byte, bytes int64)) error {
+	snapshot := r.Tree.Latest(ctx)
+	defer snapshot.Release()
+	return snapshot.EachResourceWeight(add)
 }
 
 func (r *Range) hotKeys(context.Context) ([]partition.HotKey, error) {
