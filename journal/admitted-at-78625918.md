@@ -26,6 +26,7 @@ Python's reader never sends its token. It lists the year's segments, and then on
 | Keep files until every reader has passed them | The server cannot know its readers. |
 
 The feed is kept for good unless an operator gives `--keep`. The reference says what a reader that has fallen so far behind must do.
+This verdict was [later overturned](bugs/feed-reader-stranded.md), in favour of the second option.
 
 ### The others
 

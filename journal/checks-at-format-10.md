@@ -16,7 +16,7 @@ All checks were made by models that had not written the code, on real processes.
 | the fixes of blobs and rules | `expiry-strands-rename`, `long-rename-revives-directory`, `stalled-notice-stays` | other cases of mended kinds | fixed |
 | the same | `refused-rename-stops-copy` | yes, from a fix | fixed |
 | the fixes of losses and renewals | `final-import-across-loss`, `finalize-leaves-no-date-bound`, `rebuild-misdates-writes` | the last, from a fix | fixed |
-| the same | `old-seal-says-renewed`, `old-seal-passes-failover` | the first, from a fix | The first is fixed, and the second open. |
+| the same | `old-seal-says-renewed`, `old-seal-passes-failover` | the first, from a fix | fixed |
 | the fixes of keys and deployment | `rebuild-ends-rotation`, `rebuild-strands-coordinator` | yes, from a fix | fixed |
 | the same | `old-addresses-stop-cluster` | yes, from a fix | That fix was undone, so [`restart-needs-dns`](bugs/restart-needs-dns.md) is open. |
 | the same | `root-shuts-group-place`, `work-dir-forgets-state` | other cases, and a fix | The first is open. The manual's procedure now avoids the second. |
@@ -96,13 +96,19 @@ Independent readers compared the tests that had changed with their earlier forms
 | `TestAnUncommittedBlockThatLacksAPieceIsNotCommittedOrMoved` | A rename may carry marks of lost pieces. | The marks are what refuses a later commit. |
 | `TestAMasterKeyAmongTheDataIsRefused` | Such a key is reported, and not refused. | The refusal stopped clusters that 0.9.0 had run. |
 
-## Leads that nobody has followed
+## The leads
 
-- After a flush, `strake usage` once listed one of 36 tables of 300 kB.
-- With versioning, Set Blob Metadata on a page blob of 270,000 pieces once got an undocumented 409.
-- By reading, the `BlobCreated` of an imported blob has an outdated ETag, and its version ID may sort before older ones.
-- By reading, a failover with losses at both sites advises discarding the secondary, and an import cannot finish while a version refers to a lost extent.
-- The rename of a directory that held the source of a long rename once got 500, and left both directories.
-- By reading, replacing every disk during a long outage of the secondary may lose the date bound.
-- By reading, a rotation whose first step is interrupted does not make the missing shares again, and an interrupted `coordinator found --finalize` leaves format 9.
-- Nobody has tried a rule that deletes the target of a suspended rename's merge, or held rules in a full cluster.
+| lead | what became of it |
+| --- | --- |
+| After a flush, `strake usage` once listed one of 36 tables of 300 kB. | It was [real, and is fixed](bugs/usage-merges-tables.md). |
+| With versioning, Set Blob Metadata on a page blob of 270,000 pieces once got 409. | It is a refusal that changes nothing, and the reference now has it. |
+| The `BlobCreated` of an imported blob has an outdated ETag. | It is no bug. The event has the ETag of that write, and setting the times is a later one, which the change feed also records. |
+| An imported blob's version ID may sort before older ones. | It was [real, and is fixed](bugs/imported-version-sorts-first.md). |
+| A failover with losses at both sites advises discarding the secondary. | It was [real, and is fixed](bugs/failover-advises-discarding-only-copy.md). |
+| An import cannot finish while a version refers to a lost extent. | By reading, that is so. Its refusal names the blob and is true, and nothing more is lost. |
+| The rename of a directory that held the source of a long rename once got 500, and left both directories. | It is an interrupted rename, which is finished later. `TestAFileEndsInOnePlaceIfItsDirectoryIsRenamedAmidItsLongRename` shows both. |
+| Replacing every disk during a long outage of the secondary may lose the date bound. | It was [real, and is fixed](bugs/replaced-disks-lose-date-bound.md). |
+| A rotation whose first step is interrupted does not make the missing shares again. | By reading, that is so if the leader already has its share. The command then refuses, and the key in use stays. It has not been run or changed. |
+| An interrupted `coordinator found --finalize` leaves format 9. | By reading, that is so until `strake upgrade finalize`. The second run says truly that it has changed nothing. |
+| A rule may delete the target of a suspended rename's merge. | It was [real, and is fixed](bugs/expiry-strands-suspended-rename.md). |
+| Rules may not be held in a full cluster. | By reading, they are. A full cluster takes the write that holds them, and no account opens before that. |

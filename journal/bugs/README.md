@@ -302,6 +302,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [expiry-strands-rename](expiry-strands-rename.md) | A rule's deletes stopped a rename for good. | fixed |
 | [cooling-strands-rename](cooling-strands-rename.md) | A rule's change of tier stopped a rename for good. | fixed |
 | [long-rename-enters-new-directory](long-rename-enters-new-directory.md) | A long rename lands in the successor of a directory that had no mark. | fixed |
+| [expiry-strands-suspended-rename](expiry-strands-suspended-rename.md) | A rule deleted the mark that a suspended rename was merging into, and a file stayed behind for good. | fixed |
 
 ## Events and the change feed
 
@@ -311,7 +312,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [unsubscribe-keeps-backlog](unsubscribe-keeps-backlog.md) | A new subscription got the events of a removed one. | fixed |
 | [feed-off-false-refusal](feed-off-false-refusal.md) | A delete was refused because of a feed that was off. | fixed |
 | [feed-keep-strands-reader](feed-keep-strands-reader.md) | A reader that had read the whole change feed got no later change. | fixed |
-| [feed-reader-stranded](feed-reader-stranded.md) | A reader that stays away for longer than the feed is kept gets nothing, and no error. | open |
+| [feed-reader-stranded](feed-reader-stranded.md) | A reader that stays away for longer than the feed is kept gets nothing, and no error. | fixed |
 | [feed-misses-history](feed-misses-history.md) | Snapshots were deleted and undeleted with no record in the change feed. | fixed |
 | [finished-rename-events](finished-rename-events.md) | The events of a rename that was finished later called it a copy and a delete. | fixed |
 | [feed-repeats-change](feed-repeats-change.md) | The change feed had a change twice after a failure of over an hour, or after a restore. | fixed |
@@ -426,6 +427,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [copy-lowers-metadata](copy-lowers-metadata.md) | A copy from outside put the names of metadata in lower case. | fixed |
 | [cooling-blocks-import](cooling-blocks-import.md) | A rule kept an import from catching up. | fixed |
 | [final-import-across-loss](final-import-across-loss.md) | An import finished though the cluster had lost a blob's bytes during its check. | fixed |
+| [imported-version-sorts-first](imported-version-sorts-first.md) | The previous version of an imported blob sorted before older ones. | fixed |
 
 ## Backups and restores
 
@@ -576,9 +578,11 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [sync-time-after-loss](sync-time-after-loss.md) | After a loss and a step back of the calendar, writes were dated before the Last Sync Time. | fixed |
 | [rebuild-misdates-writes](rebuild-misdates-writes.md) | A rebuild that lost nothing made other accounts date their writes by the date bound. No release had this. | fixed |
 | [finalize-leaves-no-date-bound](finalize-leaves-no-date-bound.md) | A Last Sync Time from before finalize got no date bound while its link was down. No release had this. | fixed |
-| [old-seal-passes-failover](old-seal-passes-failover.md) | A failover goes to a secondary whose bytes a leader of 0.9.0 has given up. | open |
+| [old-seal-passes-failover](old-seal-passes-failover.md) | A failover goes to a secondary whose bytes a leader of 0.9.0 has given up. | fixed |
+| [failover-advises-discarding-only-copy](failover-advises-discarding-only-copy.md) | With losses at both sites, a failover advised discarding the secondary. | fixed |
 | [new-leader-passes-audit](new-leader-passes-audit.md) | A failover went to a site with lost extents just after its leader had changed. | fixed |
 | [date-bound-lost](date-bound-lost.md) | That can still happen once every storage disk of the primary is lost. | open |
+| [replaced-disks-lose-date-bound](replaced-disks-lose-date-bound.md) | Disks that were replaced during an outage of the secondary never got the date bound. | fixed |
 | [news-fails-command](news-fails-command.md) | A command on a link failed if its site heard of the link's end just then. | fixed |
 
 ## Maintenance, the status and the dashboard
@@ -622,6 +626,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [dashboard-hides-and-misleads](dashboard-hides-and-misleads.md) | The dashboard led to no large idle container, and several of its figures were wrong. | fixed |
 | [up-after-kill](up-after-kill.md) | `strake up` could refuse to start just after its nodes were killed. | fixed |
 | [usage-invents-names](usage-invents-names.md) | `strake usage` listed containers that never existed. | fixed |
+| [usage-merges-tables](usage-merges-tables.md) | `strake usage` charged one table for the large rows of dozens. | fixed |
 | [nginx-weakens-etag](nginx-weakens-etag.md) | The supplied configuration changed ETags under a stock nginx. | fixed |
 | [own-certificate-not-scraped](own-certificate-not-scraped.md) | With an operator's certificate for clients, no front-end could be scraped. | fixed |
 | [chart-serves-old-certificate](chart-serves-old-certificate.md) | A node's new names reached its clients only after an hour. | fixed |

@@ -15,6 +15,14 @@ Nothing that is left at the primary knows the time.
 
 The bound is on every node, and not on three, so that one disk is enough. Beyond that, [every sound rule](../last-sync-time.md#why-every-sound-rule-hides-the-time-in-an-outage) hides the Last Sync Time whenever the primary cannot be reached, which is when clients need it.
 
+## Why no fix is possible
+
+The test leaves the primary with no byte that was written after the time was published, and with no way to the secondary. It is then in the very state of a cluster whose calendar has always been right, and which must serve and date its writes by that calendar.
+The secondary is in the very state of one whose primary is dead, and which must go on showing the time. Neither can act otherwise without breaking the ordinary case.
+
+The coordinators could keep a copy of the bound too. It would cost a replicated write every 3 s, and help only if they are intact while every storage node is gone. That site has lost all its data, accounts included, and is as good as a new cluster, which has no bound either.
+One way to lose the bound without losing data [has been closed](replaced-disks-lose-date-bound.md).
+
 ## Test
 
 `TestAWriteAfterTheLossOfEveryStorageDiskIsDatedAfterTheLastSyncTime`, which is marked as expected to fail.

@@ -28,4 +28,4 @@ An independent test of quotas and timers kept the feed for 20 s, on real process
 
 ## Limits
 
-No server can give that second reader an error. Its token never leaves the client, which lists the segments and files as a new reader does, and passes over all of them in its search for a name that has gone. That was read in the source of Python's reader. The reference says what such a reader should do, and [the options](../admitted-at-78625918.md#feed-reader-stranded) have been gone through again.
+No server can give that second reader an error. Its token never leaves the client, which lists the segments and files as a new reader does, and passes over all of them in its search for a name that has gone. That was read in the source of Python's reader. The reference says what such a reader should do, and [the options](../admitted-at-78625918.md#feed-reader-stranded) have been gone through again. It [now goes on](feed-reader-stranded.md).

@@ -24,4 +24,4 @@ Every forced seal now stops the cluster's links, as the manual has always said. 
 
 ## Limits
 
-A leader of 0.9.0 raises nothing for such a seal, which is [old-seal-passes-failover](old-seal-passes-failover.md).
+A leader of 0.9.0 raises nothing for such a seal, so [a failover looks for its traces](old-seal-passes-failover.md).

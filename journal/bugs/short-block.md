@@ -25,4 +25,6 @@ So **any rule that refuses the short block refuses some whole ones.**
 We built the second, and it never reached a release. The same two tests found that finalizing then dropped confirmed blocks of 0.9.0, as did restoring a sound backup of a linked account. With the fault above, Python's SDK stored mixed content and reported success.
 That loses many sound blocks in plain use, to catch one that a failed restore has already named and that expires a week after the blob's last block was put. So the rule was taken out again, with the stored length.
 
+A later look went through 0.8.0's source for any other trace. The row of the blob's stage counts blocks but no bytes, only a block that was appended to a file has a checksum, and a crowded front-end ends a piece at any length from 64 KiB on. So the shape of the last piece says nothing either, and no fix is possible.
+
 `TestAWholeBlockCommitsWhereARestoreOrALinkHasBeen` keeps it out, and `TestABlockThatARestoreHasShortenedIsNotCommitted` is expected to fail.
