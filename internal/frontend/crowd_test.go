@@ -72,7 +72,13 @@ func TestUploadsThatAreRefusedAtTheGateEndInTheOrderInWhichTheyCame(t *testing.T
 	atSite(t, func(s *site) {
 		s.memoryBytes = 64 << 20
 		turns := time.Tick(interval)
-		s.stale = s.serve(moodyRouter{s, func(partition.Request) error { <-turns; return nil }})
+		s.stale = s.serve(moodyRouter{s, func(request partition.Request) error {
+			if len(request.Body) < 1<<20 {
+				s.Errorf("a chunk has only %d bytes", len(request.Body))
+			}
+			<-turns
+			return nil
+		}})
 		signature, body, began := s.accountSignature(0), noise(1<<20), time.Now()
 		put := func(name string) int {
 			return s.stream(s.Context(), http.MethodPut, blobURL+"box/"+name+"?"+signature, bytes.NewReader(body), len(body))
@@ -80,10 +86,11 @@ func TestUploadsThatAreRefusedAtTheGateEndInTheOrderInWhichTheyCame(t *testing.T
 		var crowd sync.WaitGroup
 		for i := range clients {
 			crowd.Go(func() {
-				for put(fmt.Sprint(i)) != http.StatusCreated {
+				inTurn := time.Duration(i+1) * interval
+				for ; put(fmt.Sprint(i)) != http.StatusCreated; inTurn += time.Second { // Others may pass while it is away.
 					time.Sleep(time.Second)
 				}
-				if took, inTurn := time.Since(began), time.Duration(i)*interval; took > inTurn+4*time.Second {
+				if took := time.Since(began); took > inTurn+time.Second {
 					s.Errorf("upload %d ended after %v, and its turn came after %v", i, took, inTurn)
 				}
 				put(fmt.Sprint(i, "-later"))

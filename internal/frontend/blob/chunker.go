@@ -109,7 +109,7 @@ func (k *chunker) mustYield(held int64, since time.Time) bool {
 	return k.transfer != nil && held > k.fairBytes()*5/4 && time.Since(since) > chunkFillTime
 }
 
-// forward counts a chunk as being on its way to its owner, until stored is called.
+// forward counts a chunk as being on its way to its owner, until stored is called or the upload ends.
 func (k *chunker) forward(offset int64, chunk []byte) (stored func()) {
 	if k.transfer == nil {
 		return func() {}

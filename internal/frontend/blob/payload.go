@@ -116,7 +116,7 @@ func takeIn(c *call, p *payload, commit func(blob.Body) error) (err error) {
 	body, memory, err := c.upload(p, &chunks)
 	defer memory.Release()
 	if err == nil {
-		defer chunks.forward(body.Uploaded, body.Last)()
+		chunks.forward(body.Uploaded, body.Last)
 		err = c.finish(p, body, commit)
 	}
 	if err != nil && body.Uploaded > 0 {

@@ -52,6 +52,7 @@ type share struct {
 type pass struct {
 	shares   [levels]*share
 	since    time.Duration // When it first came, if this is a retry.
+	held     int64         // All that it has been charged.
 	promised int64         // For the chunk that it is about to read.
 	admitted chan struct{} // Nil unless it has had to wait.
 }
@@ -118,6 +119,7 @@ func (g *gate) admit() {
 
 func (g *gate) count(p *pass, bytes int64) {
 	g.held += bytes
+	p.held += bytes
 	for _, s := range p.shares {
 		s.held += bytes
 	}
@@ -142,15 +144,14 @@ func (g *gate) breakPromise(p *pass) {
 	g.admit()
 }
 
-// leave ends an upload that has no other charge left. One that was refused keeps its turn for a retry.
+// leave ends an upload, and returns all that it holds. One that was refused keeps its turn for a retry.
 func (g *gate) leave(p *pass, refused bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if i := slices.Index(g.waiting, p); i >= 0 {
 		g.waiting = slices.Delete(g.waiting, i, i+1)
-	} else {
-		g.count(p, -p.promised)
 	}
+	g.count(p, -p.held)
 	p.promised = 0
 	for _, s := range p.shares {
 		s.passes--

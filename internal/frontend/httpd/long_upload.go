@@ -87,7 +87,7 @@ func (u *LongUpload) afterRead() {
 	}
 }
 
-// Forward charges the upload for a chunk that has been read, until stored is called. Any goroutine may call that.
+// Forward charges the upload for a chunk that has been read, until End or until stored is called. Any goroutine may call that.
 func (u *LongUpload) Forward(bytes int64, isLast bool) (stored func()) {
 	g := u.server.uploads
 	u.forwarded += bytes

@@ -85,7 +85,7 @@ func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Control
 		transfers:   controller.NewPool("transfers", transferBytes),
 		forwarded:   controller.NewPool("forwarded", min(max(memoryBytes/16*3, minForwardedBytes), maxForwardedBytes)),
 		answers:     controller.NewPool("answers", answerBytes),
-		uploads:     newGate(transferBytes / 2),
+		uploads:     newGate(transferBytes / 3), // Transfer.FairBytes then has room for full chunks.
 	}
 }
 
