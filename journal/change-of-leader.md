@@ -89,7 +89,26 @@ All 3,787 writes and as many reads succeeded, and none was stale, across 195 cha
 ## What is left
 
 - This has not been measured at full size. There a new leader dials some 600 owners at once.
-- The leader still takes its own traffic for slow links, which is probably why it resigned.
 - A leader whose process is told to stop ends its term at once, and does not settle. Asking covers it.
 - A new leader needs three racks' extent nodes to report before it opens anything. Those that own no range are not asked, and may rest for 1 s.
 - A leader that keeps trying to resign, and cannot, holds each change for up to 2 s. That includes a move from a slow owner, but no failover.
+
+## Under overload
+
+In the twelfth run on 600 nodes the leader resigned again, while the cluster was being filled. It had made 84 changes in under three seconds, and its commits took 0.4 to 0.7 s. At rest it sent 5,000 to 7,000 packets a second.
+Each change was told to all 600 routers, though only 200 have clients. Five things made that worse, or followed from it.
+
+| | before | now |
+| --- | --- | --- |
+| Routers with no requests | heard of every change | wait 1 ms for each range after a change, up to 2 s, or until a request comes |
+| Updates in a storm of changes | 10,000 a second | 2,500, or ten a second for each front-end. The first 2,500 go with no pause, where a second split used to wait for up to 60 ms. |
+| A router whose requests stall | also asked through another server, which doubled the watches under overload | does so only if the leader has not answered it for 0.5 s |
+| A node that finds the leader slow | asked it ten times a second whether it still led | has one such question open |
+| A leader's late probes | counted against its link | do not while it sends as much as it did when they were prompt, as far as most of them are late |
+| Settling | lasted 1 s | goes on for up to 4 s while the leader commits and hears the owners |
+
+The rule on traffic rests on this: a link that has narrowed carries less than it did, and so does one with long round trips, since each heartbeat waits for the last. A fault towards some racks leaves most probes prompt. A link that loses large packets answers none.
+It does not apply below 100 kB a second, nor to a leader that has never had prompt probes, which has no usual traffic to go by. We first took the mean as usual, but the real leader sent three times as much in one sample of five, so it is the median.
+A leader with round trips of about 0.3 s and over a thousand calls a second now keeps the lead.
+
+`TestALeaderTellsItsOwnTrafficFromABadLink`, `TestAResigningLeaderWaitsForASlowChangeOnlyWhileItHearsTheOwner` and `TestAFewChangesAreToldAtOnceAndAStormAtABoundedRate` force these cases in virtual time.

@@ -55,6 +55,7 @@ type sighting struct {
 	depose context.CancelFunc
 
 	answers atomic.Uint64
+	asked   atomic.Bool // Whether it still leads. A second question would only wait behind that, and add to what slows it.
 }
 
 func newSighting(peer *rpc.Peer, epoch Epoch) *sighting {
@@ -178,6 +179,12 @@ func (l *Leader) search(interval time.Duration) {
 }
 
 func (l *Leader) probe(peer *rpc.Peer) {
+	if known := l.sighting(); peer == known.peer {
+		if known.asked.Swap(true) {
+			return
+		}
+		defer known.asked.Store(false)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	epoch, err := askIfLeading.Call(ctx, peer, rpc.None{})

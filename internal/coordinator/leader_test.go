@@ -45,6 +45,28 @@ func TestALongPollSearchesOnlyWhenTheLeaderFallsSilent(t *testing.T) {
 	})
 }
 
+func TestASlowLeaderIsAskedOnlyOnceAtATimeWhetherItLeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowness = 2 * time.Second
+		slow := rpc.Method{ID: 0x01ff, Name: "slow"}
+		network := rpctest.NewNetwork()
+		leading := network.Endpoint(t, "leading")
+		leading.Handle(slow, func(call rpc.Call, _ []byte) { time.AfterFunc(slowness, func() { call.Reply(nil) }) })
+		var asked atomic.Int64
+		coordinator.AskIfLeading.Serve(leading, func(context.Context, rpc.None) (coordinator.Epoch, error) {
+			if asked.Add(1) > 1 {
+				time.Sleep(slowness)
+			}
+			return 1, nil
+		})
+		_, err := coordinator.NewLeader(network.Endpoint(t, "client"), []string{"leading"}).Call(t.Context(), slow, nil, nil)
+		if err != nil || asked.Load() != 2 {
+			t.Errorf("the call ended with %v, and the leader was asked %d times", err, asked.Load())
+		}
+		time.Sleep(time.Minute) // Lets the probes end.
+	})
+}
+
 type termAt struct {
 	coordinator.Term
 	epoch coordinator.Epoch

@@ -38,6 +38,7 @@ func TestEncodedBytes(t *testing.T) {
 		"ServerStatus":   ServerStatus{},
 		"Snapshot":       Snapshot{},
 		"SplitRequest":   SplitRequest{},
+		"Surge":          Surge{},
 		"Trouble":        Trouble{},
 		"AcceptRequest":  AcceptRequest{},
 		"Skew":           Skew{},

@@ -124,6 +124,14 @@ func (a Attempt) Deadline(effect Effect, now ClockReading) time.Duration {
 	return min(a.Sent.Uptime, now.Uptime) + a.Timeout
 }
 
+// Transit is at least how long the attempt was on its way to a server that receives it now, or zero if it does not say.
+func (a Attempt) Transit(now ClockReading) time.Duration {
+	if a.Sent.ProcessIncarnation != now.ProcessIncarnation {
+		return 0
+	}
+	return max(1, now.Uptime-a.Sent.Uptime)
+}
+
 func (a Attempt) appendTo(b []byte) []byte {
 	return wire.AppendInt(wire.AppendInt(wire.AppendUint(a.ID.AppendTo(b), a.Sent.ProcessIncarnation), int64(a.Sent.Uptime)), int64(a.Timeout))
 }

@@ -27,6 +27,12 @@ type cohort struct {
 	cancel context.CancelFunc
 }
 
+// AllPassed reports whether every context that it has given out has ended.
+func (d *Deadlines) AllPassed() bool {
+	latest := d.current.Load()
+	return latest == nil || latest.ctx.Err() != nil
+}
+
 // From returns a context that ends Limit after now, give or take deadlineGrain. Now may be in the past.
 func (d *Deadlines) From(now time.Time) context.Context {
 	for {

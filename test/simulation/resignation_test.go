@@ -21,7 +21,7 @@ func (c *cluster) resign() {
 		defer close(settled)
 		c.leaders.service.Load().Settle(ctx)
 	}()
-	wait.Within(ctx, settled, time.Second)
+	wait.Within(ctx, settled, 4*time.Second)
 	c.replaceLeader()
 }
 

@@ -16,8 +16,9 @@ const (
 	successorTimeout = 250 * time.Millisecond
 	handOverTimeout  = time.Second
 
-	// settleTimeout is how long a leader that means to resign waits for the changes that have stopped their ranges.
-	settleTimeout = time.Second
+	// settleTimeout bounds the wait of a leader that means to resign for the changes that have stopped their ranges.
+	// Its managers give up after a second unless they can commit, and hear the owners.
+	settleTimeout = 4 * time.Second
 
 	// abstainFor gives the other members time for two rounds of an election.
 	abstainFor = 4 * electionTicks * heartbeatInterval

@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -24,6 +26,8 @@ const (
 
 // world is five racks, each with a coordinator and a node, in virtual time. The lead passes as the monitors advise.
 type world struct {
+	t        *testing.T
+	ctx      context.Context
 	network  *rpctest.Network
 	monitors map[string]*Monitor
 	leader   atomic.Value
@@ -38,7 +42,7 @@ func simulate(t *testing.T, test func(w *world)) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute)
 		defer stop()
-		w := &world{network: rpctest.NewNetwork(), monitors: map[string]*Monitor{}}
+		w := &world{t: t, ctx: ctx, network: rpctest.NewNetwork(), monitors: map[string]*Monitor{}}
 		w.leader.Store("c1")
 		var members []coordinator.Member
 		var nodes []string
@@ -192,6 +196,50 @@ func TestALeaderThatAloneLosesJumboFramesGivesWay(t *testing.T) {
 				w.pass(3 * time.Second)
 				w.block(rpctest.Filter{From: tc.from, To: tc.to, OverBytes: passes})
 				for _, d := range []time.Duration{3 * time.Second, 30 * time.Second} {
+					if w.pass(d); w.changes != tc.changes {
+						t.Errorf("in another %v the lead has passed %d times", d, w.changes)
+					}
+				}
+			})
+		})
+	}
+}
+
+// answerNodes has many callers each ask c1 for a kilobyte, and then pause, until the test ends.
+func (w *world) answerNodes(callers int, pause time.Duration) {
+	heartbeat, from := rpc.Method{ID: 0x7f01, Name: "heartbeat"}, w.network.Endpoint(w.t, fmt.Sprint("callers", callers))
+	w.monitors["c1"].config.Endpoint.Handle(heartbeat, func(call rpc.Call, _ []byte) { call.Reply(make([]byte, 1000)) })
+	for i := range callers {
+		go func() {
+			for next := pause * time.Duration(i) / time.Duration(callers); wait.Sleep(w.ctx, next) == nil; {
+				began := time.Now()
+				_, _ = from.Peer("c1").Call(w.ctx, heartbeat, nil, nil)
+				next = pause - time.Since(began)
+			}
+		}()
+	}
+}
+
+func TestALeaderTellsItsOwnTrafficFromABadLink(t *testing.T) {
+	const link, pause = 300_000, 250 * time.Millisecond
+	for name, tc := range map[string]struct {
+		harm    func(*world)
+		changes int
+	}{
+		"more callers fill its link": {func(w *world) { w.answerNodes(100, pause) }, 0},
+		"its link narrows":           {func(w *world) { w.network.SetBandwidth("c1", link/6) }, 1},
+		"it is slow to two racks":    {func(w *world) { w.delay(always(300*time.Millisecond), "c1 n1", "c2 n2 c3 n3") }, 1},
+		"it loses large packets": {func(w *world) {
+			w.block(rpctest.Filter{From: anywhere, To: "c1", OverBytes: smallPacket})
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				w.network.SetBandwidth("c1", link)
+				w.answerNodes(32, pause)
+				w.pass(10 * time.Second)
+				tc.harm(w)
+				for _, d := range []time.Duration{4 * time.Second, 10 * time.Second} {
 					if w.pass(d); w.changes != tc.changes {
 						t.Errorf("in another %v the lead has passed %d times", d, w.changes)
 					}

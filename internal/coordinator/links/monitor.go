@@ -63,6 +63,7 @@ type Monitor struct {
 	nodes    []string
 	targets  []*target
 	backlogs []time.Duration
+	traffic  traffic
 	own      report
 	others   map[string]report
 	rounds   map[string]int // Of the last report from each other coordinator, however late it came.
@@ -238,6 +239,8 @@ func (m *Monitor) endRound(fitness Fitness, backlog time.Duration, otherMembers 
 		t.endRound()
 		own.Links = append(own.Links, t.link)
 	}
+	sent, _ := m.config.Endpoint.Traffic()
+	m.traffic.endRound(sent, own)
 	var others []report
 	for id, other := range m.others {
 		if m.round-other.Echo >= windowRounds {
@@ -285,7 +288,8 @@ func (m *Monitor) limitLocked(own report) time.Duration {
 	if m.followsLead && slices.ContainsFunc(m.targets, isAnswered) { // Reports may take too long to be of use, but it is not isolated.
 		m.heardIn = m.round
 	}
-	return leadersLimit(max(resignations, 0), m.ledRounds, m.followsLead)
+	limit := leadersLimit(max(resignations, 0), m.ledRounds, m.followsLead)
+	return min(limit+outlierFactor*m.traffic.ownDelay(m.targets), followingLimit)
 }
 
 func (m *Monitor) reportTo(id string) report {

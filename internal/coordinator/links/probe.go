@@ -70,15 +70,16 @@ type target struct {
 	inFlight bool
 	answered bool // In this round,
 	took     time.Duration
-	silence  time.Duration // Counted in rounds, so that this process's own pauses do not add to it.
+	answers  []time.Duration // What each round's answer took, or zero if it had none.
+	silence  time.Duration   // Counted in rounds, so that this process's own pauses do not add to it.
 }
 
 func (t *target) endRound() {
 	t.silence += roundInterval
 	if t.answered {
-		t.silence = 0
+		t.silence, t.answers = 0, slide(t.answers, t.took)
 	} else {
-		t.took = t.silence
+		t.took, t.answers = t.silence, slide(t.answers, 0)
 	}
 	t.answered = false
 	t.Millis = slide(t.Millis, uint16(min(t.took.Milliseconds(), math.MaxUint16)))

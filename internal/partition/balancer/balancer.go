@@ -47,6 +47,7 @@ type Server struct {
 	Queueing     bool    // Requests stand in a queue there.
 	Exhausted    bool    // It has no processor time to spare.
 	Expecting    bool    // A change that is under way will give it a range.
+	Cold         bool    // Routers may have no connection to it.
 	LoadHasRisen bool    // It is asked for clearly more than it was before requests began to queue.
 
 	Incoming Demand // Of the ranges that changes under way will bring it.
@@ -74,6 +75,7 @@ type Range struct {
 	RootShare float64 // At 1 it has so many tables that it refuses rows.
 
 	Queue          Queue
+	Steady         bool          // It is asked for no more than usual, so a rise at its server is another range's.
 	SinceQueue     time.Duration // Since one last stood.
 	HasFled        bool          // It has lately been moved from a slow server, so it may be the cause of its queue.
 	BytesPerSecond float64       // As last reported.

@@ -67,6 +67,7 @@ type Queue struct {
 	Standing        time.Duration // For how long without a break.
 	Delay           time.Duration // The age of the oldest request.
 	Offered, Served float64       // New requests, and those answered, in the units of work.
+	Backlog         float64       // Those that wait, likewise.
 }
 
 // excess is how many times more is offered than is served.
@@ -78,8 +79,11 @@ func (q Queue) hardlyDrains() bool {
 	return q.Delay >= longDelay && q.Delay.Seconds() > (1-q.excess())*drainTime.Seconds()
 }
 
-// work is what a range takes of its owner's credit each second.
-func (r Range) work() float64 { return r.BytesPerSecond + requestBytes*r.Latest }
+// Work is what some requests take of their owner's credit, or more if their answers are long.
+func Work(requests, bytes float64) float64 { return bytes + requestBytes*requests }
+
+// work is that of a second.
+func (r Range) work() float64 { return Work(r.Latest, r.BytesPerSecond) }
 
 // isSpreading reports whether the range is a recent part of one that saturated its owner.
 func (r Range) isSpreading() bool { return r.Saturates > 0 && r.Age < spreadTime }
@@ -100,8 +104,10 @@ func (r Range) callsForRelief(loadHasRisen bool, all []Range) bool {
 		return r.Age >= drainTime && r.Queue.Standing >= lastingQueue && needsMore && r.Latest >= minServedByPart*r.Saturates
 	case r.Age < drainTime: // Its requests waited for the handover.
 		return r.Age >= settleTime && r.Queue.excess() > growingAbove
+	case loadHasRisen: // The others there only wait behind the cause, and serve more than usual as they catch up.
+		return !r.Steady && (r.Queue.Offered == 0 || r.Queue.excess() > drainingBelow)
 	}
-	return loadHasRisen || r.Queue.Standing >= lastingQueue
+	return r.Queue.Standing >= lastingQueue
 }
 
 // meanWorkOfParts is the mean work of the ranges that were split from the same one as the given part.

@@ -14,6 +14,7 @@ const (
 	ownerExposure    = 16 // It is up to twice this for the server that does the most.
 	frontendExposure = 4
 	stolenExposure   = 160 // For all of its time, if its machine's host took that.
+	coldExposure     = 12  // Every router would make its handshakes there before the backlog could be served.
 	arrivalExposure  = 1   // The parts of one surge had better delay each other than anybody else,
 	partExposure     = 32  // but a machine that has several may be saturated by them.
 
@@ -97,6 +98,9 @@ func (v *vacancies) exposureAt(server int) float64 {
 // harm is how much other work a busy range would delay at a server.
 func (v *vacancies) harm(server int) float64 {
 	harm := v.exposureAt(server) + partExposure*v.machineParts.beside(server, 0)
+	if v.servers[server].Cold {
+		harm += coldExposure
+	}
 	for _, replica := range v.servers[server].Replicas {
 		harm += replicaWeight * v.exposureAt(replica)
 	}

@@ -241,3 +241,37 @@ func TestASurgesPartsHaveLessThanAShareEachHoweverMuchItsOwnerServes(t *testing.
 		t.Errorf("there are %d parts", parts)
 	}
 }
+
+func TestARangeThatOnlyWaitedBehindASurgeIsNotSplit(t *testing.T) {
+	const served = 1000 * requestBytes
+	for name, tc := range map[string]struct {
+		Range
+		want bool
+	}{
+		"the cause":         {Range{Queue: Queue{Offered: 3 * served}}, true},
+		"a steady one":      {Range{Queue: Queue{Offered: 3 * served}, Steady: true}, false},
+		"one catching up":   {Range{Queue: Queue{Offered: served / 3}}, false},
+		"its clients wait":  {Range{Queue: Queue{Offered: served}}, true},
+		"no word of offers": {Range{}, true},
+	} {
+		tc.Age, tc.Queue.Served, tc.Queue.Standing = time.Hour, served, lastingQueue
+		if tc.callsForRelief(true, nil) != tc.want {
+			t.Errorf("%s: relief is %t", name, !tc.want)
+		}
+	}
+}
+
+func TestPartsGoWhereRoutersHaveConnectedThoughOtherMachinesLoseLessTime(t *testing.T) {
+	const reserves = 10
+	snapshot := Snapshot{Servers: ringOf(200, 0), Ranges: []Range{{Latest: 1000, Age: time.Hour}}}
+	chosen := Reserves(snapshot.Servers, []int{0}, reserves)
+	for s := range snapshot.Servers {
+		snapshot.Servers[s].Cold = !slices.Contains(chosen, s)
+		if !snapshot.Servers[s].Cold {
+			snapshot.Servers[s].Stolen = 0.05
+		}
+	}
+	if room := Room(snapshot, 0, reserves); !slices.Equal(room, chosen) {
+		t.Errorf("routers had connected to %v, and the parts went to %v", chosen, room)
+	}
+}

@@ -40,12 +40,14 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 	}
 	var standing time.Duration
 	var latest, usual throughput
+	var rises []rise
 	for _, reported := range report.Ranges {
 		if r := m.ranges.byID[reported.Assignment.Range]; r != nil && r.Assignment() == reported.Assignment && r.owner == s {
 			r.queue = standingQueue(report.Queues, r.ID)
 			if r.state == partition.Serving {
 				standing = max(standing, min(r.queue.Standing, now.Sub(r.since))) // Its requests may have waited for the last owner too.
-				latest, usual = latest.plus(throughputOf(reported)), usual.plus(r.expected(reported, now))
+				asked, expected := r.asked(reported, now), r.expected(reported, now)
+				latest, usual, rises = latest.plus(asked), usual.plus(expected), append(rises, rise{r, asked.over(expected)})
 			}
 			r.observe(reported, now)
 			if reported.Samples != nil && (r.meter.Surging() || r.queue.Standing > 0) {
@@ -57,6 +59,9 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 		} else if (r == nil || r.predecessor != reported.Assignment) && m.routes.supersedes(reported.Assignment) && m.streams.IsLatest() {
 			orders.Abandon = append(orders.Abandon, reported.Assignment)
 		}
+	}
+	if standing > 0 {
+		noteCauses(rises, latest.over(usual), now)
 	}
 	s.saturation.observe(standing, latest, usual, now)
 	return orders, nil
@@ -94,7 +99,7 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 	}
 	m.servers.liveness.BeatAndRest(s.member.ID, max(report.Rest, report.RoundTrip)) // The next waits for the answer to this one.
 	s.member = report.Node
-	s.beats++
+	s.beats, s.heardAt = s.beats+1, now
 	m.firstHeard = cmp.Or(m.firstHeard, now)
 	m.servers.review(s)
 	s.measure(report)

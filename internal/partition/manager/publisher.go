@@ -17,9 +17,12 @@ const (
 	// maxHistory bounds the changes kept for routers that are behind.
 	maxHistory = 4096
 
-	// After each broadcast, changes gather for this long for every router that was
-	// told. That bounds the updates sent in a second, however large the cluster.
-	pausePerWatch = 100 * time.Microsecond
+	// Each update that is sent costs updateCost, which the passing time pays off. While over maxUpdateDebt is owed, changes gather
+	// after each broadcast. So the few splits of a surge are told at once, and a storm of changes does not fill the leader's link.
+	updateCost, maxUpdateDebt = 400 * time.Microsecond, time.Second
+
+	// Their ranges are stopped meanwhile. So they gather for at most maxPause, or for pausePerWatch for each router that was told if that is more.
+	maxPause, pausePerWatch = 100 * time.Millisecond, 100 * time.Microsecond
 )
 
 // publisher holds the durable part of the range map, and hands it to routers. It
@@ -39,6 +42,7 @@ type publisher struct {
 	published uint64              // How many changes have left staged.
 	durable   uint64              // How many may.
 	pausing   bool
+	paidUntil time.Time
 
 	history []step
 	watches []watch // Oldest first, and all at the current version.
@@ -87,14 +91,22 @@ func (p *publisher) publish(through uint64) {
 	p.history = p.history[max(0, len(p.history)-maxHistory):]
 	watches, update := p.watches, p.updateFor(partition.MapRequest{Version: before})
 	p.watches = nil
-	p.pausing = len(watches) > 0
+	pause := min(p.charge(len(watches))-maxUpdateDebt, max(maxPause, time.Duration(len(watches))*pausePerWatch))
+	p.pausing = pause > 0
 	if p.pausing {
-		time.AfterFunc(time.Duration(len(watches))*pausePerWatch, p.resume)
+		time.AfterFunc(pause, p.resume)
 	}
 	p.mu.Unlock()
 	for _, w := range watches {
 		w.call.Reply(update)
 	}
+}
+
+// charge counts some updates, and returns what is owed. No debt is kept that the longest pauses would not pay.
+func (p *publisher) charge(updates int) (debt time.Duration) {
+	debt = max(0, time.Until(p.paidUntil)) + time.Duration(updates)*updateCost
+	p.paidUntil = time.Now().Add(min(debt, maxUpdateDebt+maxPause))
+	return debt
 }
 
 // setReserves wakes no router, since each asks again within watchDuration.
@@ -201,6 +213,7 @@ func (p *publisher) updateOrHold(call rpc.Call, request partition.MapRequest) ([
 	case p.closed:
 		return nil, errNotLeading
 	case request.Version != p.version || request.Incomplete:
+		p.charge(1)
 		return p.updateFor(request), nil
 	case len(p.watches) >= maxWatches:
 		return nil, rpc.Errorf(rpc.Busy, "too many are watching the range map")

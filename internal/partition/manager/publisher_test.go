@@ -107,6 +107,44 @@ func TestABurstOfChangesMakesFewBroadcasts(t *testing.T) {
 	})
 }
 
+func TestAFewChangesAreToldAtOnceAndAStormAtABoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const routers, storm = 200, 5 * time.Second
+		route := manyRanges(1, 1)[0].Route()
+		p, endpoint := newPublisher([]partition.Route{route}, 1), rpctest.NewNetwork().Endpoint(t, "manager")
+		endpoint.Handle(partition.WatchMap, p.watch)
+		var updates atomic.Int64
+		for range routers {
+			go func() {
+				for version := partition.MapVersion(0); ; updates.Add(1) {
+					body, err := endpoint.Peer("manager").Call(t.Context(), partition.WatchMap, nil, partition.MapRequest{Version: version}.Encode())
+					if err != nil {
+						return
+					}
+					update, _ := partition.ParseMapUpdate(body)
+					version = update.Version
+				}
+			}()
+		}
+		change := func(times int, apart time.Duration) (told int64) {
+			before := updates.Load()
+			for range times {
+				route.Assignment.Epoch++
+				p.publish(p.stage([]partition.Route{route}))
+				time.Sleep(apart)
+			}
+			return updates.Load() - before
+		}
+		time.Sleep(time.Second)
+		if told := change(5, time.Millisecond); told != 5*routers {
+			t.Errorf("five changes made %d updates", told)
+		}
+		if told, most := change(200, storm/200), int64((storm+2*maxUpdateDebt)/updateCost); told > most {
+			t.Errorf("a storm made %d updates, where %d are enough", told, most)
+		}
+	})
+}
+
 type writableStreams struct{ Streams }
 
 func (writableStreams) Writable() bool { return true }

@@ -16,6 +16,9 @@ import (
 // listTimeout is long enough for an owner's heartbeats to have said the same.
 const listTimeout = 2 * time.Second
 
+// settleStep is long enough for a commit, and for a heartbeat of any server that has been given an order.
+const settleStep = time.Second
+
 // stopGate is passed by every change before it stops its ranges. The manager's lock guards it.
 type stopGate struct {
 	resignations int // The gate is closed while any is under way.
@@ -32,7 +35,8 @@ func (g *stopGate) tryEnter() bool {
 
 func (g *stopGate) leave() { g.entered-- }
 
-// Settle lets no change stop its ranges until ctx ends. It returns once those that were stopped have been opened, or ctx ends.
+// Settle lets no change stop its ranges until ctx ends. It returns once those that were stopped have been opened, or
+// ctx ends, or this leader seems unable to open them: it has not committed for settleStep, or not heard an owner that it waits for.
 func (s *Service) Settle(ctx context.Context) {
 	m := s.leaderState.Holder()
 	if m == nil {
@@ -45,8 +49,26 @@ func (s *Service) Settle(ctx context.Context) {
 			m.signalProgress()
 		})
 	})
+	for m.settleForAStep(ctx) {
+	}
+}
+
+// settleForAStep reports whether it is worth waiting for another.
+func (m *Manager) settleForAStep(ctx context.Context) (goesOn bool) {
+	step, cancel := context.WithTimeout(ctx, settleStep)
+	defer cancel()
+	began, synced := time.Now(), make(chan bool, 1)
+	go func() { synced <- m.term.Sync(step) == nil }()
 	isOpening := func(r *entry) bool { return r.busy() && r.state == partition.Opening }
-	_ = m.await(ctx, func() (bool, error) { return m.gate.entered == 0 && !slices.ContainsFunc(m.ranges.all, isOpening), nil })
+	if m.await(step, func() (bool, error) { return m.gate.entered == 0 && !slices.ContainsFunc(m.ranges.all, isOpening), nil }) == nil {
+		return false
+	}
+	m.locked(func() {
+		goesOn = !slices.ContainsFunc(m.ranges.all, func(r *entry) bool {
+			return (isOpening(r) || r.state == partition.Closing) && r.owner.heardAt.Before(began)
+		})
+	})
+	return goesOn && ctx.Err() == nil && <-synced
 }
 
 // askOwners asks all the owners of inherited ranges at once which of those they serve. Heartbeats would tell too,

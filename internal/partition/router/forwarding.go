@@ -203,15 +203,20 @@ func (r *Router) noteBypass(l *link, bypassed bool) {
 }
 
 // askForMap asks the manager. While requests are stalled it also asks through other servers, since
-// a router that cannot reach the manager would never learn where their ranges have gone.
+// a router that cannot reach the manager would never learn where their ranges have gone. But under overload all routers'
+// requests stall, and the manager would answer each twice. So one that it has only just answered gives it a moment.
 func (r *Router) askForMap(ctx context.Context, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answered := make(chan outcome, 2)
 	go func() {
+		if r.hearsManager.Load() && wait.Sleep(ctx, probeLinkAfter) != nil {
+			return
+		}
 		for wait.For(ctx, r.stalled) {
 			for _, via := range r.someServers(1, nil) {
 				if update, err := partition.ForwardWatch.CallWithin(ctx, partition.ForwardWatchTimeout, via, request); err == nil {
+					r.hearsManager.Store(false)
 					answered <- outcome{answer: update}
 					return
 				}
@@ -221,6 +226,7 @@ func (r *Router) askForMap(ctx context.Context, request []byte) ([]byte, error) 
 	}()
 	go func() {
 		update, err := r.config.Leader.Call(ctx, partition.WatchMap, request, nil)
+		r.hearsManager.Store(err == nil)
 		answered <- outcome{answer: update, err: err}
 	}()
 	o := <-answered

@@ -45,6 +45,7 @@ type Range struct {
 	accounts *credit.Accounts // Guarded by the server's creditor.
 	latches  conflict.Latches
 	load     load.Meter
+	surges   load.SurgeWatch
 
 	replaying       atomic.Pointer[client.Set] // For heartbeats, which report the progress of a replay.
 	inheritedExpiry rangetime.Ticks            // No row that the range inherited expires earlier. Only the opening uses it.
@@ -78,6 +79,7 @@ func newRange(s *Server, assigned partition.Range) *Range {
 	r.accounts = s.credit.NewAccounts()
 	r.load.OnLoad = s.pacer.Wake
 	r.load.Start(s.clock.Uptime())
+	r.surges.Start(s.clock.Uptime())
 	return r
 }
 
