@@ -46,7 +46,7 @@ func main() {
 	flag.Parse()
 	if *list {
 		for _, s := range slices.Concat(scenarios, storageScenarios) {
-			fmt.Printf("%-10s%s\n", s.name, s.about)
+			fmt.Printf("%-11s%s\n", s.name, s.about)
 		}
 		return
 	}
