@@ -17,11 +17,11 @@ type SiftRequest struct {
 	Offset int64  `cbor:"Offset"` // Where an append begins.
 	End    int64  `cbor:"End"`    // Where one ends that all three replicas have.
 	Keys   Keys   `cbor:"Keys"`
-	Bytes  int64  `cbor:"Bytes"` // The answer ends with the batch that makes it this long, if not before.
+	Bytes  int64  `cbor:"Bytes"` // About how long the answer may be.
 }
 
 // Sifted answers Sift.
 type Sifted struct {
-	Batches [][]byte `cbor:"Batches"` // One for each append, in the log's own forms.
-	Read    int64    `cbor:"Read"`    // The stored bytes of those appends.
+	Batches [][]byte `cbor:"Batches"` // In the log's own forms.
+	Read    int64    `cbor:"Read"`    // The stored bytes of the appends that they stand for.
 }

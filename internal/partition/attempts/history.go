@@ -79,9 +79,16 @@ func (h *History) Inherit(id partition.AttemptID, reply []byte) {
 // Applied covers all that has been applied so far, by this owner and earlier ones.
 func (h *History) Applied() Horizon { return h.applied }
 
-// BoundInherited follows the last call of Inherit. It takes what Applied gave the last owner once that had stopped.
-func (h *History) BoundInherited(applied Horizon) {
-	h.inherited.horizon, h.applied = applied, h.inheritedBefore.Join(applied)
+// InheritFromSplit follows the last call of Inherit, if some of the records were of a range that was split. Those of its attempts that
+// wrote nothing here have been left out. Applied is what the last owner's Applied gave once that had stopped, or nil if it is not known.
+func (h *History) InheritFromSplit(applied *Horizon) {
+	if applied == nil {
+		h.inheritedBefore = h.inheritedBefore.Join(Horizon{Assignment: partition.Assignment{Range: h.assignment.Range}})
+		h.applied = h.applied.Join(h.inheritedBefore)
+		return
+	}
+	h.inheritedBefore = h.inheritedBefore.Join(*applied)
+	h.inherited.horizon, h.applied = h.inheritedBefore, h.inheritedBefore
 }
 
 // Withdrawn reports whether an attempt must be refused, because it was said not to be applied.

@@ -73,17 +73,22 @@ func (b Batch) check(bounds keys.Interval) error {
 	return nil
 }
 
-// AppendWithin appends to dst the batch without its puts and deletes of other keys. A tree clips the discards itself.
-func (b Batch) AppendWithin(dst []byte, bounds keys.Interval) ([]byte, error) {
+// Within returns the batch without its puts and deletes of other keys, and copies it only if some of those remain. A tree clips the discards itself.
+func (b Batch) Within(bounds keys.Interval) (own Batch, err error) {
 	for r := wire.NewReader(b); r.Len() > 0; {
 		from := len(b) - r.Len()
-		if w := readWrite(&r); r.Err() != nil {
+		w := readWrite(&r)
+		switch to := len(b) - r.Len(); {
+		case r.Err() != nil:
 			return nil, fmt.Errorf("batch: %w", wire.ErrMalformed)
-		} else if w.Kind != KindPut && w.Kind != KindDelete || bounds.Contains(w.Key) {
-			dst = append(dst, b[from:len(b)-r.Len()]...)
+		case (w.Kind == KindPut || w.Kind == KindDelete) && !bounds.Contains(w.Key):
+		case len(own) == from:
+			own = b[:to:to]
+		default:
+			own = append(own, b[from:to]...)
 		}
 	}
-	return dst, nil
+	return own, nil
 }
 
 // Keys returns those that a checked batch puts or deletes, and those that it discards.

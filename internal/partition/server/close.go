@@ -12,7 +12,6 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
-	"strake/internal/wire"
 )
 
 const (
@@ -134,7 +133,7 @@ func (r *Range) yield(order partition.Order) (*partition.Yielded, error) {
 		if err := maintenance.AwaitDurable(r.life.ctx, r.commits.whenDurable()); err != nil {
 			return err
 		}
-		r.commits.atLogEnd(func(uint64) { last.Attempts = wire.Marshal(r.commits.attempts.Applied()) })
+		last.Attempts = r.commits.appliedAttempts()
 		last.CommitRequest, err = r.Set.Yield(r.Log, r.Blobs)
 		return err
 	})

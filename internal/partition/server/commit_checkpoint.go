@@ -6,6 +6,7 @@ import (
 	"strake/internal/partition/server/maintenance"
 	"strake/internal/partition/server/rangetime"
 	"strake/internal/partition/server/records"
+	"strake/internal/wire"
 )
 
 // This file has the commit pipeline's side of checkpoints: starting from one, and saying what the next one covers.
@@ -45,6 +46,24 @@ func (p *commitPipeline) endReplay(log recordLog, blobs blobWatcher) {
 	p.durable, p.inherited = p.applied, p.applied
 	p.memtable.SetDurable(p.durable)
 	p.outbox.EndReplay(p.clock.Latest().Timestamp())
+}
+
+// appliedAttempts is partition.Yielded.Attempts.
+func (p *commitPipeline) appliedAttempts() []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return wire.Marshal(p.attempts.Applied())
+}
+
+// inheritFromSplit follows the replay of a shared log. It takes the last owner's appliedAttempts, or nil.
+func (p *commitPipeline) inheritFromSplit(encoded []byte) {
+	applied := new(attempts.Horizon)
+	if wire.Unmarshal(encoded, applied) != nil {
+		applied = nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.attempts.InheritFromSplit(applied)
 }
 
 // Freeze sets the active memtable aside. Whatever is in a table is visible to reads,

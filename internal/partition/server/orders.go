@@ -15,9 +15,7 @@ import (
 func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Open.Serve(endpoint, s.open)
 	partition.StandBy.Serve(endpoint, s.standBy)
-	stream.Sift.Serve(endpoint, func(ctx context.Context, request stream.SiftRequest) (stream.Sifted, error) {
-		return client.Sift(ctx, s.config.Streams, request, records.Sift)
-	})
+	stream.Sift.Serve(endpoint, client.NewSifter(s.config.Streams, records.Sift, s.shared.Budget.MemtableBytes/4).Sift)
 	partition.ListRanges.Serve(endpoint, s.listRanges)
 	partition.Checkpoint.Serve(endpoint, func(ctx context.Context, order partition.Order) (rpc.None, error) {
 		prepare := func(r *Range, ctx context.Context) (rpc.None, error) { return rpc.None{}, r.prepareToYield(ctx, order) }

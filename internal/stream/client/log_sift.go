@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"strake/internal/compress"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -14,24 +13,21 @@ import (
 
 // The parts of a split share the log of the set that they were made from. If each read all of it, it would cross
 // the replicas' links once for every part. So a part has a node that holds a replica sift the log, and send only what is
-// that part's. Every record is kept, under its own number, with the writes to other keys left out.
+// that part's. Every record keeps its number, even if nothing is left of it.
 //
-// The answer is the same whoever sifts. If no holder will, the part reads the whole log and sifts it itself.
+// If no holder will, the part reads the whole log and sifts it itself.
 
 const (
 	// A part first asks for what its link carries in siftTime, within these bounds, and for twice as much after each answer that takes less.
 	siftTime                             = 100 * time.Millisecond
 	minFirstSiftBytes, maxFirstSiftBytes = 32 << 10, 512 << 10
 
-	// maxSiftedBytes bounds what a holder reads for one answer.
-	maxSiftedBytes = 4 * replayReadBytes
-
 	// siftHedgeAfter is how long a holder has, besides the time that its answer takes on the link, before the next is asked too.
 	siftHedgeAfter = 250 * time.Millisecond
 )
 
-// Sieve appends to dst what a log's record has for some keys.
-type Sieve func(dst, record []byte, keys stream.Keys) ([]byte, error)
+// Sieve replaces each of some records of a log by what it has for the keys, which may be nothing. It changes no record's bytes.
+type Sieve func(records [][]byte, keys stream.Keys) error
 
 // Share is what one set needs of a log that it shares.
 type Share struct {
@@ -45,6 +41,9 @@ type sifting struct {
 	answerBytes int64 // What to ask for next, or zero at first.
 	failed      bool  // No holder would, so the set sifts for itself.
 }
+
+// SharesLog reports whether the set was taken over with a log that was written before a split.
+func (s *Set) SharesLog() bool { return len(s.sifting.shared) > 0 }
 
 // readPart is Set.readPart, without what a shared extent has for other sets.
 func (f *sifting) readPart(s *Set, id stream.ExtentID, offset int64, limit func(stream.Extent) int64) (replayPart, error) {
@@ -61,8 +60,12 @@ func (f *sifting) readPart(s *Set, id stream.ExtentID, offset int64, limit func(
 		s.client.config.Log.Info("reading the whole of a shared log", "set", s.owner.Set, "error", err)
 	}
 	part, err := s.readPart(id, offset, limit)
-	for i := 0; i < len(part.payloads) && err == nil; i++ {
-		part.payloads[i], err = siftBatch(part.payloads[i], s.Share.Sieve, s.Share.Keys)
+	if err != nil {
+		return part, err
+	}
+	whole, err := parseBatches(part.payloads)
+	if err == nil {
+		part.payloads, err = whole.sift(s.Share)
 	}
 	return part, err
 }
@@ -122,60 +125,48 @@ func (f *sifting) ask(s *Set, holders []replica, request stream.SiftRequest) (re
 	return replayPart{}, rpc.Errorf(rpc.Unavailable, "no holder has sifted extent %d (last: %v)", request.Extent.ID, failure)
 }
 
-// Sift answers stream.Sift from the client's own node's replica.
-func Sift(ctx context.Context, c *Client, request stream.SiftRequest, sieve Sieve) (sifted stream.Sifted, err error) {
-	own := c.newLocation(request.Extent)
-	own.replicas = slices.DeleteFunc(own.replicas, func(r replica) bool { return !r.peer.Local() })
-	appends := appendReader{at: stream.Position{Extent: request.Extent.ID, Offset: request.Offset}}
-	for answerBytes := int64(0); appends.at.Offset < request.End; appends.payloads = nil {
-		read := stream.ReadRequest{Extent: request.Extent.ID, Offset: appends.at.Offset, Length: min(replayReadBytes, request.End-appends.at.Offset)}
-		endsExtent := read.Offset+read.Length == request.End
-		if err := c.readAt(ctx, nil, own, read, func(stored stream.BlockReader) error { return appends.take(stored, endsExtent) }); err != nil {
-			return sifted, err
-		}
-		for _, payload := range appends.payloads {
-			batch, err := siftStored(payload, sieve, request.Keys)
-			if err != nil {
-				return sifted, err
-			}
-			sifted.Batches, sifted.Read = append(sifted.Batches, batch), sifted.Read+stream.StoredBytes(int64(len(payload)))
-			answerBytes += int64(len(batch))
-			if answerBytes >= min(request.Bytes, replayReadBytes) || sifted.Read >= maxSiftedBytes {
-				return sifted, nil
-			}
-		}
-	}
-	return sifted, nil
+// batchRuns are the records of some batches. Those that follow each other in the log are in one run.
+type batchRuns struct {
+	records [][]byte
+	runs    []batchRun
 }
 
-// siftStored is siftBatch for a batch that may be packed, as the result may be.
-func siftStored(payload []byte, sieve Sieve, keys stream.Keys) ([]byte, error) {
-	plain := [][]byte{payload}
-	if err := decompress(plain); err != nil {
-		return nil, err
-	}
-	batch, err := siftBatch(plain[0], sieve, keys)
-	if len(batch) > len(payload) {
-		if packed, ok := compress.Append([]byte{compressedFormat}, batch); ok {
-			batch = packed
+type batchRun struct{ first, count uint64 }
+
+// parseBatches takes plain batches.
+func parseBatches(batches [][]byte) (b batchRuns, err error) {
+	for _, batch := range batches {
+		r := wire.NewReader(batch)
+		if format := r.Byte(); format != batchFormat {
+			return b, errUnknownFormat(format)
+		}
+		first := r.Uint()
+		if last := len(b.runs) - 1; last < 0 || first != b.runs[last].first+b.runs[last].count {
+			b.runs = append(b.runs, batchRun{first: first})
+		}
+		for r.Len() > 0 && r.Err() == nil {
+			b.records = append(b.records, r.Bytes())
+			b.runs[len(b.runs)-1].count++
+		}
+		if r.Err() != nil {
+			return b, rpc.Errorf(rpc.Corrupt, "the batch of log record %d: %v", first, r.Err())
 		}
 	}
-	return batch, err
+	return b, nil
 }
 
-// siftBatch returns a plain batch with as many records.
-func siftBatch(batch []byte, sieve Sieve, keys stream.Keys) (sifted []byte, err error) {
-	r := wire.NewReader(batch)
-	if format := r.Byte(); format != batchFormat {
-		return nil, errUnknownFormat(format)
+// sift returns a plain batch for each run.
+func (b batchRuns) sift(share Share) (batches [][]byte, err error) {
+	records := slices.Clone(b.records)
+	if err := share.Sieve(records, share.Keys); err != nil {
+		return nil, rpc.Errorf(rpc.Corrupt, "a record of a shared log: %v", err)
 	}
-	sifted = wire.AppendUint([]byte{batchFormat}, r.Uint())
-	for record := []byte(nil); r.Len() > 0 && err == nil; {
-		record, err = sieve(record[:0], r.Bytes(), keys)
-		sifted = wire.AppendBytes(sifted, record)
+	for _, run := range b.runs {
+		batch := wire.AppendUint([]byte{batchFormat}, run.first)
+		for _, record := range records[:run.count] {
+			batch = wire.AppendBytes(batch, record)
+		}
+		batches, records = append(batches, batch), records[run.count:]
 	}
-	if err != nil || r.Err() != nil {
-		return nil, rpc.Errorf(rpc.Corrupt, "a batch of a shared log is malformed")
-	}
-	return sifted, nil
+	return batches, nil
 }

@@ -13,12 +13,14 @@ import (
 	"strake/internal/stream"
 )
 
-// byFirstByte keeps of another's record only the byte that says whose it is.
-func byFirstByte(dst, record []byte, keys stream.Keys) ([]byte, error) {
-	if record[0] != keys.Start[0] {
-		record = record[:1]
+// byFirstByte keeps the records that begin as the keys do.
+func byFirstByte(records [][]byte, keys stream.Keys) error {
+	for i, record := range records {
+		if record[0] != keys.Start[0] {
+			records[i] = nil
+		}
 	}
-	return append(dst, record...), nil
+	return nil
 }
 
 // writeSharedLog has set 1 log records of every size for so many parts, and be split with its log. The parts' sets are numbered from 2.
@@ -76,9 +78,7 @@ func TestEachPartOfASplitReadsOnlyItsShareOfTheLog(t *testing.T) {
 				records, holders := c.writeSharedLog(parts)
 				for _, holder := range holders[:tc.sifting] {
 					client := c.nodes[holder].client
-					stream.Sift.Serve(client.config.Endpoint, func(ctx context.Context, request stream.SiftRequest) (stream.Sifted, error) {
-						return Sift(ctx, client, request, byFirstByte)
-					})
+					stream.Sift.Serve(client.config.Endpoint, NewSifter(client, byFirstByte, 1<<20).Sift)
 				}
 				reader := names[slices.IndexFunc(names, func(name string) bool { return !slices.Contains(holders, name) })]
 				for _, holder := range holders[:tc.stalled] {
@@ -110,9 +110,10 @@ func (c *cluster) expectShare(node string, part byte, records [][]byte) {
 	set, _, err := c.nodes[node].client.Acquire(c.ctx, stream.Owner{Set: 2 + stream.SetID(part), Epoch: 1})
 	c.must(err)
 	keys := stream.Keys{Start: []byte{part}}
-	set.Share = Share{byFirstByte, keys}
+	set.Share, records = Share{byFirstByte, keys}, slices.Clone(records)
+	c.must(byFirstByte(records, keys))
 	log, unconfirmed, err := set.ReplayLog(0, func(record []byte) error {
-		if want, _ := byFirstByte(nil, records[0], keys); !bytes.Equal(record, want) {
+		if want := records[0]; !bytes.Equal(record, want) {
 			return rpc.Errorf(rpc.Invalid, "it has %d bytes, want %d", len(record), len(want))
 		}
 		records = records[1:]

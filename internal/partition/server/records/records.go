@@ -6,7 +6,6 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/attempts"
-	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/partition/server/outbox"
 	"strake/internal/partition/server/rangetime"
@@ -102,7 +101,11 @@ func (r *Record) AppendHead(b []byte) []byte {
 	return wire.AppendBytes(r.Attempt.AppendTo(b), r.Reply)
 }
 
+// Parse takes no bytes for a record that Sift has left nothing of.
 func Parse(encoded []byte) (Record, error) {
+	if len(encoded) == 0 {
+		return Record{}, nil
+	}
 	r := wire.NewReader(encoded)
 	parsed := Record{
 		At: ReadMoment(&r), NextExpiry: rangetime.Ticks(r.Uint()),
@@ -110,16 +113,6 @@ func Parse(encoded []byte) (Record, error) {
 		Attempt:    partition.ReadAttemptID(&r), Reply: r.Bytes(), Batch: r.Rest(), MayDiscard: true, TouchesOutbox: true,
 	}
 	return parsed, r.Err()
-}
-
-// Sift is a client.Sieve. Every part of a split needs the whole head: its time and its minimum
-// version are the range's, and its attempt may be asked about wherever the key of its request now lies.
-func Sift(dst, encoded []byte, within stream.Keys) ([]byte, error) {
-	record, err := Parse(encoded)
-	if err != nil {
-		return nil, err
-	}
-	return record.Batch.AppendWithin(append(dst, encoded[:len(encoded)-len(record.Batch)]...), keys.Interval(within))
 }
 
 // A stored row is its shape, its expiry if any, its spans, and its value. The
