@@ -3,7 +3,9 @@ package table
 import (
 	"sync"
 
+	"strake/internal/buffer"
 	"strake/internal/frontend/auth"
+	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/frontend/table/odata"
 	"strake/internal/loop"
@@ -16,11 +18,12 @@ const (
 	// maxBodyBytes bounds a request, a batch included.
 	maxBodyBytes = 4 << 20
 
-	// maxPooledBytes is the largest request whose memory is kept for another.
-	maxPooledBytes = 64 << 10
+	// maxRecycledBytes is the largest request whose body and entities lie in recycled memory.
+	maxRecycledBytes = 64 << 10
 )
 
-// call is one request being served, and memory that is kept between requests.
+// call is one request being served, and a little memory that is kept between requests. Nothing
+// counts that while the next request waits, so buffers for a body are borrowed when its turn has come.
 type call struct {
 	catalog *catalog.Catalog
 	auth    *auth.Authorizer
@@ -50,15 +53,19 @@ func newCall(catalog *catalog.Catalog, authorizer *auth.Authorizer, grant auth.G
 }
 
 func (c *call) release() {
-	if c.r.ContentLength < 0 || c.r.ContentLength > maxPooledBytes {
+	if c.r.ContentLength < 0 || c.r.ContentLength > maxRecycledBytes {
 		return
 	}
+	buffer.Put(c.body)
 	c.decoder.Reset()
+	if c.r.ContentLength > httpd.SmallBodyBytes { // Its lists may have grown long.
+		return
+	}
 	clear(c.operations)
 	clear(c.writes)
 	clear(c.changes)
 	*c = call{
-		decoder: c.decoder, body: c.body, text: c.text[:0], scratch: c.scratch,
+		decoder: c.decoder, text: c.text[:0], scratch: c.scratch,
 		operations: c.operations[:0], writes: c.writes[:0], changes: c.changes[:0],
 	}
 	calls.Put(c)
@@ -72,16 +79,21 @@ func (c *call) bytes(s string) []byte {
 }
 
 // readBody returns the request's body, which lasts as long as the call.
-func (c *call) readBody() (body []byte, err error) {
-	body, err = c.r.ReadBodyInto(c.body, maxBodyBytes)
-	if cap(body) > cap(c.body) {
-		c.body = body
+func (c *call) readBody() (_ []byte, err error) {
+	if c.r.ContentLength > maxRecycledBytes {
+		c.body, err = c.r.ReadBody(maxBodyBytes)
+	} else {
+		c.body, err = c.r.ReadBodyInto(buffer.Get, maxBodyBytes)
 	}
 	if err != nil {
 		return nil, err
 	}
 	const copies = 3 // Its entities, their command, and the frame that carries that.
-	return body, c.r.ReserveToForward(copies * len(body))
+	if err := c.r.ReserveToForward(copies * len(c.body)); err != nil {
+		return nil, err
+	}
+	c.decoder.Grow(len(c.body))
+	return c.body, nil
 }
 
 // withTable runs use on the named table, and again if that turns out to have

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
+	"strake/internal/buffer"
 	"strake/internal/object/table/entity"
 )
 
@@ -39,15 +39,17 @@ type field struct {
 	token    token
 }
 
-// Reset makes the decoder's memory free for use again.
+// Reset makes the decoder's memory free for use again, and recycles that of the entities.
 func (d *Decoder) Reset() {
 	clear(d.fields) // They refer to the input.
-	*d = Decoder{scanner{decoded: d.scanner.decoded[:0]}, d.fields[:0], d.binary, d.properties[:0]}
+	buffer.Put(d.properties)
+	*d = Decoder{scanner{decoded: d.scanner.decoded[:0]}, d.fields[:0], d.binary, nil}
 }
 
 // Grow makes room for the entities in so many bytes of JSON, which they seldom exceed.
 // If that grew in steps, what has been returned would keep each outgrown copy alive.
-func (d *Decoder) Grow(jsonBytes int) { d.properties = slices.Grow(d.properties, jsonBytes) }
+// It must come before the first entity.
+func (d *Decoder) Grow(jsonBytes int) { d.properties = buffer.Get(jsonBytes)[:0] }
 
 // Entity reads an entity and checks it against Azure's limits. A key that the
 // JSON lacks is nil.
