@@ -68,17 +68,13 @@ func (c *clients) runAt(percent int, length time.Duration) {
 
 func TestClientsThatCatchUpWaitNoLongerThanThatTakes(t *testing.T) {
 	const percent = 70
-	for _, backlog := range []time.Duration{burstWait * 4 / 5, time.Second} {
+	for _, backlog := range []time.Duration{200 * time.Millisecond, time.Second} {
 		for _, connections := range []int{1500, 3000, 100_000} {
 			synctest.Test(t, func(t *testing.T) {
 				c := &clients{node: newNode(), idle: connections}
 				c.want(int(backlog / testCost))
 				c.runAt(percent, 15*time.Second)
-				allowed := backlog + 2*round
-				if c.retries > 0 {
-					allowed = 2 * backlog * 100 / (100 - percent)
-				}
-				if c.retries > 0 && backlog < burstWait || c.longest > allowed || c.idle < connections-1 {
+				if c.retries > 0 || c.longest > backlog+2*round || c.idle < connections-1 {
 					t.Errorf("%v of backlog on %d connections: %d were refused, and the longest wait was %v", backlog, connections, c.retries, c.longest)
 				}
 			})
@@ -88,9 +84,10 @@ func TestClientsThatCatchUpWaitNoLongerThanThatTakes(t *testing.T) {
 
 func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {
 	const length = 5 * time.Second
-	for _, crowd := range []int{1500, 10_000} {
+	for _, crowd := range []int{1500, 10_000, 30_000} {
 		synctest.Test(t, func(t *testing.T) {
 			c := &clients{node: newNode(), idle: crowd}
+			c.want(crowd)
 			c.runAt(200, length)
 			var waited atomic.Int64
 			go func() {
@@ -101,7 +98,7 @@ func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {
 			if c.runAt(200, 5*round); waited.Load() == 0 {
 				t.Errorf("beside %d, another tenant's refusal is still waiting", crowd)
 			}
-			if c.retries == 0 || c.retries > crowd*int(2+length/time.Second) || c.answers < int(length/testCost)*85/100 {
+			if tooMany := time.Duration(crowd)*testCost > maxWait; tooMany != (c.retries > 0) || c.retries > crowd*int(length/maxWait) || c.answers < int(length/testCost)*95/100 {
 				t.Errorf("%d were sent %d refusals and %d answers", crowd, c.retries, c.answers)
 			}
 			c.due = nil

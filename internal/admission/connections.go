@@ -5,6 +5,7 @@ import (
 	"context"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -23,7 +24,9 @@ const (
 	// Failing that, one may be closed that has been at a single request for transferGrace.
 	transferGrace = 15 * time.Second
 
+	// A sweep looks at every connection, so one of over sweepSize is put off in proportion.
 	sweepInterval = 20 * time.Millisecond
+	sweepSize     = 2048
 	sweepDivisor  = 16 // One sweep closes at most this fraction of the connections.
 )
 
@@ -34,8 +37,8 @@ const (
 type Connections struct {
 	limit, anonymousLimit int
 	began                 time.Time
-	crowded               atomic.Int32           // Newcomers that are waiting.
-	heaviest              atomic.Pointer[string] // At the last sweep.
+	awaited               atomic.Pointer[time.Time] // When a newcomer came that is waiting. Nil if none is.
+	heaviest              atomic.Pointer[string]    // At the last sweep.
 	left                  wait.Signal
 	recent                *callers
 
@@ -51,7 +54,7 @@ type Connection struct {
 	set    *Connections
 	closer io.Closer
 	tenant atomic.Pointer[string]
-	since  atomic.Int64 // When it came, or its latest request did.
+	since  atomic.Int64 // When it came, or its latest request began or ended.
 	busy   atomic.Bool
 	hash   uint32 // Of its tenant, or zero while that is Anonymous. Only the connection's own requests use it.
 
@@ -66,7 +69,11 @@ func NewConnections(limit, anonymousLimit int) *Connections {
 }
 
 // Admit returns once there is room for a new connection, whose Close must not block.
-func (s *Connections) Admit(closer io.Closer) *Connection {
+func (s *Connections) Admit(closer io.Closer) *Connection { return s.AdmitSince(closer, time.Now()) }
+
+// AdmitSince is Admit for a connection that has been waiting since it came, in the kernel too. If that
+// time is not known it is zero, and the connection is taken to have waited long.
+func (s *Connections) AdmitSince(closer io.Closer, came time.Time) *Connection {
 	c := &Connection{set: s, closer: closer}
 	c.tenant.Store(new(Anonymous))
 	for {
@@ -77,16 +84,19 @@ func (s *Connections) Admit(closer io.Closer) *Connection {
 		if joined {
 			return c
 		}
-		s.crowded.Add(1)
+		since := new(came)
+		if other := s.awaited.Load(); other == nil || came.Before(*other) { // Each listener has its own.
+			s.awaited.Store(since)
+		}
 		wait.Within(context.Background(), s.left, sweepInterval)
-		s.crowded.Add(-1)
+		s.awaited.CompareAndSwap(since, nil)
 	}
 }
 
 func (s *Connections) join(c *Connection, now time.Time) (joined bool, evicted []*Connection) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.full() && now.Sub(s.sweptAt) >= sweepInterval {
+	if s.full() && now.Sub(s.sweptAt) >= sweepInterval*time.Duration(max(1, len(s.members)/sweepSize)) {
 		s.sweptAt, evicted = now, s.sweep(now)
 		for _, other := range evicted {
 			s.evictedAt = now
@@ -197,7 +207,9 @@ func (c *Connection) Begin(now time.Time) {
 }
 
 // End follows Begin, once the response has gone. It reports whether the connection is an account's that makes few of the requests.
-func (c *Connection) End() (light bool) {
+// Its grace begins now, however long the request took: its client is likeliest to send the next one at once.
+func (c *Connection) End(now time.Time) (light bool) {
+	c.since.Store(int64(now.Sub(c.set.began)))
 	c.busy.Store(false)
 	return c.set.recent.note(c.hash) && c.hash != 0
 }
@@ -205,7 +217,10 @@ func (c *Connection) End() (light bool) {
 // Busy reports whether the connection is between Begin and End.
 func (c *Connection) Busy() bool { return c.busy.Load() }
 
-// MustYield reports whether the connection should end with the response in hand, so that clients take turns.
-func (c *Connection) MustYield() bool {
-	return c.set.crowded.Load() > 0 && (c.Tenant() == Anonymous || c.Tenant() == *c.set.heaviest.Load())
+// MustYield reports whether the connection should end with the response in hand, so that clients take turns. Each that
+// does comes back as a newcomer, at twice the cost of a small request. So the longer newcomers wait, the more of them do.
+// One whose request was refused always does, since it would be closed as idle while its client pauses.
+func (c *Connection) MustYield(refused bool) bool {
+	since := c.set.awaited.Load()
+	return since != nil && (c.Tenant() == Anonymous || c.Tenant() == *c.set.heaviest.Load() && (refused || rand.N(maxWait) < time.Since(*since)))
 }

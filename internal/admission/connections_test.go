@@ -65,3 +65,43 @@ func TestRoomIsMadeAtTheExpenseOfTheHeaviestTenant(t *testing.T) {
 		}
 	})
 }
+
+// Its client is sending the next request just then, and would get no answer.
+func TestAConnectionIsNotClosedAsIdleJustAfterASlowAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewConnections(1, 1)
+		v := arrive(t, s, 0)
+		v.Identify("account")
+		v.Begin(time.Now())
+		time.Sleep(maxWait)
+		v.End(time.Now())
+		arrive(t, s, grace)
+	})
+}
+
+func TestTheLongerNewcomersWaitTheMoreConnectionsYield(t *testing.T) {
+	for waited, want := range map[time.Duration]int{0: 0, maxWait / 2: 50, maxWait: 100} {
+		synctest.Test(t, func(t *testing.T) {
+			s := NewConnections(1, 2)
+			member := arrive(t, s, 0)
+			member.Identify("account")
+			member.Begin(time.Now())
+			if member.MustYield(true) {
+				t.Error("a connection yields though nobody waits")
+			}
+			go s.AdmitSince(new(visitor), time.Now().Add(-waited))
+			synctest.Wait()
+			const answers = 10_000
+			yields := 0
+			for range answers {
+				if member.MustYield(false) {
+					yields++
+				}
+			}
+			if percent := yields * 100 / answers; percent < want-10 || percent > want+10 || !member.MustYield(true) {
+				t.Errorf("after a wait of %v, %d%% of answers end their connections, and not %d%%", waited, percent, want)
+			}
+			member.Leave()
+		})
+	}
+}

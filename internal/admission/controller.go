@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// Each time Go's run queue has turned over, it is given up to a round of more work, or half that while
-	// requests are being shed. That bounds the wait of heartbeats and appends, and it is the batch over which the
+	// Each time Go's run queue has turned over, it is given up to a round of more work.
+	// That bounds the wait of heartbeats and appends, and it is the batch over which the
 	// system calls and syncs of a busy process are shared. The round ends early when one flow has had a quantum,
 	// so that the neighbours of a hot key wait for little of it. All long-running work counts as one flow for that.
 	round   = 5 * time.Millisecond
@@ -26,6 +26,10 @@ const (
 	// It must not always do so: a process with little to run spends the spare time on smaller batches, and seldom idles.
 	idleYield = 20 * time.Microsecond
 	maxYields = 4
+
+	// maxWait is how long small work waits before it is refused. Refusing it sooner would shorten no client's wait: the
+	// backlog is bounded by the connections, and whoever is refused comes back. See journal/the-door.md.
+	maxWait = 2 * time.Second
 )
 
 // ErrOverloaded refuses work that has waited too long. Nothing has been done about it.
@@ -50,11 +54,10 @@ type Controller struct {
 	ledger      ledger
 	follower    atomic.Pointer[follower] // Nil until Follow is called.
 
-	mu       sync.Mutex
-	queue    Queue[Waiter]
-	shedders [Bulk]shedder
-	taken    []arrival          // Only its memory is kept, for arrivals.
-	spent    flatmap.Map[int64] // By each flow, in this round.
+	mu    sync.Mutex
+	queue Queue[Waiter]
+	taken []arrival          // Only its memory is kept, for arrivals.
+	spent flatmap.Map[int64] // By each flow, in this round.
 
 	// Work that finds mu taken waits here for the next round, since deciding one takes long and its caller may be a loop.
 	arrivalsMu wait.SpinMutex
@@ -154,7 +157,7 @@ func (c *Controller) AdmitDuring(loopHandle loop.Handle, work Work) error {
 	return <-v.decided
 }
 
-// Refuse waits for the turn to tell one of tenant's clients that it has been refused, other than by Admit. Even that
+// Refuse waits for the turn to tell one of tenant's clients that it has been refused, other than after a wait in Admit. Even that
 // costs two system calls, so a crowd that was refused at once and came straight back would leave no time
 // to serve anyone. Refusals get a small share of a busy processor, and all of an idle one.
 func (c *Controller) Refuse(loopHandle loop.Handle, tenant string, cost time.Duration) {
@@ -272,21 +275,13 @@ func (c *Controller) decide(decided []decision, now time.Time) []decision {
 	c.submitted.Store(false)
 	c.takeArrivalsLocked()
 	saved, budget := c.credit.Load(), int64(round)
-	if now.Before(c.shedders[Request].shedding) {
-		budget /= 2
-	}
 	decided, left := c.spend(decided, budget+min(0, max(saved, -maxDebt)), now)
 	credit := min(max(saved, 0)+max(left, 0), c.burst)
 	c.credit.Store(credit)
 
 	for class := range Bulk {
-		for c.shedders[class].sheds(c.queue.Waited(class, now), c.queue.Len(class), now) {
-			work := c.queue.Oldest(class).Work
-			if d := c.refuse(c.queue.Oldest(class), now); class == Request { // Its client is told as Refuse would, but with no waking in between.
-				c.queue.Push(Work{Class: Refusal, Tenant: work.Tenant, Cost: work.Cost, Deadline: now.Add(maxWait)}, d.waiter, now)
-			} else {
-				decided = append(decided, d)
-			}
+		for c.queue.Waited(class, now) > maxWait {
+			decided = append(decided, c.refuse(c.queue.Oldest(class), now))
 		}
 	}
 	c.noteBacklog()
@@ -299,6 +294,10 @@ func (c *Controller) decide(decided []decision, now time.Time) []decision {
 func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ []decision, left int64) {
 	c.spent.Clear()
 	for e := c.queue.Next(); e != nil && budget > 0; e = c.queue.Next() {
+		take := c.queue.Take
+		if oldest := c.queue.Overdue(e); oldest != nil && e.Class < Bulk && !c.hasHadQuantum(oldest.Flow) {
+			e, take = oldest, c.queue.TakeOverdue
+		}
 		flow := e.Flow
 		if e.Class >= Bulk {
 			flow = 0
@@ -310,15 +309,16 @@ func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ [
 			return decided, budget
 		default:
 			budget, *spent = budget-e.Cost, *spent+e.Cost
-			var err error
-			if e.Class == Refusal {
-				err = ErrOverloaded
-			}
 			c.ledger.record("processors", &e.Work, now.Sub(e.Since), nil)
-			decided = append(decided, decision{c.queue.Take(e), err})
+			decided = append(decided, decision{take(e), nil})
 		}
 	}
 	return decided, budget
+}
+
+func (c *Controller) hasHadQuantum(flow uint64) bool {
+	spent, _ := c.spent.Add(flow)
+	return *spent >= int64(quantum)
 }
 
 // grantExtra lets the cluster's own tasks run further slices without queueing, while requests are

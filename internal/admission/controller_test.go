@@ -83,14 +83,14 @@ func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
 						n.offer("light", 1, quiet, nil)
 					}
 				}
-				n.run(3*shedInterval, overload)
+				n.run(3*maxWait, overload)
 				clear(n.longest)
 				clear(n.served)
 				n.run(time.Second, overload)
 				if total := n.served["heavy"] + n.served["light"]; total < int(time.Second/testCost) {
 					t.Errorf("%s, %d times: %d were served in a second", name, times, total)
 				}
-				if n.refused["light"] > 0 || n.longest["light"] > tc.lightWait || n.longest["heavy"] > targetWait+round {
+				if n.refused["light"] > 0 || n.refused["heavy"] == 0 || n.longest["light"] > tc.lightWait || n.longest["heavy"] > maxWait {
 					t.Errorf("%s, %d times: refused %v, and served after at most %v", name, times, n.refused, n.longest)
 				}
 			})
@@ -98,7 +98,7 @@ func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
 	}
 }
 
-func TestOnlyALastingBacklogIsShed(t *testing.T) {
+func TestABacklogThatCanBeServedInTimeIsNotShed(t *testing.T) {
 	for name, load := range map[string]func(*node){
 		"a burst that drains": func(n *node) {
 			n.offer("", int(maxWait/2/testCost), Work{}, nil)
@@ -110,10 +110,18 @@ func TestOnlyALastingBacklogIsShed(t *testing.T) {
 			n.offer("", 1024, Work{}, again)
 			n.run(5*time.Second, func() { time.Sleep(5 * testCost) })
 		},
+		"a crowd of them": func(n *node) {
+			var again func()
+			again = func() { n.offer("", 1, Work{Flow: rand.Uint64()}, again) }
+			for range 5000 {
+				again()
+			}
+			n.run(3*time.Second, func() {})
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n := newNode()
-			if load(n); n.refused[""] > 0 || n.longest[""] < 10*targetWait {
+			if load(n); n.refused[""] > 0 || n.longest[""] < maxWait/10 {
 				t.Errorf("%s: %d were refused, and the longest wait was %v", name, n.refused[""], n.longest[""])
 			}
 		})
@@ -181,8 +189,9 @@ func TestALightFlowIsNotShedForAPauseThatWasNotItsDoing(t *testing.T) {
 		n := newNode()
 		overload := func() { n.offer("heavy", 2, Work{Tenant: "noisy"}, nil) }
 		n.run(time.Second, overload)
+		time.Sleep(maxWait / 2)
 		n.offer("light", 1, Work{Tenant: "quiet"}, nil)
-		time.Sleep(2 * targetWait)
+		time.Sleep(maxWait * 3 / 4)
 		if n.run(round, overload); n.refused["heavy"] == 0 || n.served["light"] != 1 {
 			t.Errorf("served %v, refused %v", n.served, n.refused)
 		}

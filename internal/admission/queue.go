@@ -27,12 +27,16 @@ type Queue[T any] struct {
 
 // Entry is work that waits in a Queue.
 type Entry[T any] struct {
-	flow  *branch[T]
-	links [2]struct{ earlier, later *Entry[T] } // By inFlow and inClass.
+	flow, tenant *branch[T]
+	links        [3]struct{ earlier, later *Entry[T] } // By inFlow, inTenant and inClass.
 
 	Work
 	Value T
 	Since time.Time
+}
+
+func (e *Entry[T]) tenantChain() *chain[T] {
+	return &e.tenant.byRefusals[min(int(e.Refusals), len(e.tenant.byRefusals)-1)]
 }
 
 // branch is a node of the tree. It has either children, or else it is a flow and has entries.
@@ -46,6 +50,10 @@ type branch[T any] struct {
 	now      float64    // Its own virtual time.
 	children []child[T] // By when they are due. Of equals, the one that has waited longer goes first.
 	byKey    flatmap.Map[*branch[T]]
+
+	// Only a tenant uses these.
+	owed       int64       // To its oldest entry, if it is positive.
+	byRefusals [4]chain[T] // All its entries, in the order in which they came.
 }
 
 // child has a copy of when its node is due, so that a search reads no node.
@@ -60,12 +68,14 @@ var tenantSeed = maphash.MakeSeed()
 func (q *Queue[T]) Push(work Work, value T, now time.Time) *Entry[T] {
 	n := q.child(&q.root, uint64(work.Class), classes[work.Class].weight, work.Cost)
 	n = q.child(n, maphash.String(tenantSeed, work.Tenant)+uint64(work.Size), 1, work.Cost)
+	tenant := n
 	n = q.child(n, work.Group, 1, work.Cost)
 	n = q.child(n, work.Flow, 1, work.Cost)
 
 	e := reuse(&q.spareEntries)
-	e.flow, e.Work, e.Value, e.Since = n, work, value, now
+	e.flow, e.tenant, e.Work, e.Value, e.Since = n, tenant, work, value, now
 	n.entries.push(e, inFlow)
+	e.tenantChain().push(e, inTenant)
 	q.byClass[work.Class].push(e, inClass)
 	return e
 }
@@ -75,7 +85,7 @@ func (q *Queue[T]) child(parent *branch[T], key uint64, weight float64, cost int
 	place, isNew := parent.byKey.Add(key)
 	if isNew {
 		n := reuse(&q.spareNodes)
-		n.parent, n.key, n.weight, n.start, n.due, n.now = parent, key, weight, parent.now, parent.now+float64(cost)/weight, 0
+		n.parent, n.key, n.weight, n.start, n.due, n.now, n.owed = parent, key, weight, parent.now, parent.now+float64(cost)/weight, 0, 0
 		parent.insert(n)
 		*place = n
 	}
@@ -123,7 +133,35 @@ func (q *Queue[T]) NextIf(eligible func(*Work) bool) *Entry[T] {
 
 // Take removes an entry that is to be served, and charges its cost to all the nodes above it.
 func (q *Queue[T]) Take(e *Entry[T]) T {
-	for n := e.flow; n != &q.root; n = n.parent {
+	e.tenant.owed = min(e.tenant.owed, 0) + e.Cost
+	return q.takeFrom(e.flow, e)
+}
+
+// oldestDivisor says how much of a tenant's share may go to its oldest entries: see Overdue.
+const oldestDivisor = 3
+
+// Overdue returns the oldest entry of next's tenant if that may go in next's place, and otherwise nil. Fairness alone lays
+// a standing backlog on a tenant's few busiest flows and costliest entries, however little they exceed the rest, and so
+// has them wait many times as long as the whole backlog takes. With these turns no entry waits for more than
+// oldestDivisor times what its tenant had waiting, and a light flow still waits for no backlog.
+// Work counts as the older for its Refusals, so whoever is refused keeps their place.
+func (q *Queue[T]) Overdue(next *Entry[T]) *Entry[T] {
+	for i := len(next.tenant.byRefusals) - 1; i >= 0 && next.tenant.owed > 0; i-- {
+		if oldest := next.tenant.byRefusals[i].first; oldest != nil {
+			return oldest
+		}
+	}
+	return nil
+}
+
+// TakeOverdue is Take for an entry that Overdue has returned. Its flow keeps its turn.
+func (q *Queue[T]) TakeOverdue(e *Entry[T]) T {
+	e.tenant.owed -= (oldestDivisor - 1) * e.Cost
+	return q.takeFrom(e.tenant, e)
+}
+
+func (q *Queue[T]) takeFrom(lowest *branch[T], e *Entry[T]) T {
+	for n := lowest; n != &q.root; n = n.parent {
 		n.parent.now = max(n.parent.now, n.due)
 		n.start += float64(e.Cost) / n.weight
 	}
@@ -134,6 +172,7 @@ func (q *Queue[T]) Take(e *Entry[T]) T {
 func (q *Queue[T]) Remove(e *Entry[T]) T {
 	value := e.Value
 	q.byClass[e.Class].remove(e, inClass)
+	e.tenantChain().remove(e, inTenant)
 	e.flow.entries.remove(e, inFlow)
 	for n := e.flow; n != &q.root; n = n.parent {
 		n.parent.drop(n)
@@ -181,8 +220,8 @@ func (n *branch[T]) drop(c *branch[T]) {
 	}
 }
 
-// An entry is in two chains.
-const inFlow, inClass = 0, 1
+// An entry is in three chains.
+const inFlow, inTenant, inClass = 0, 1, 2
 
 type chain[T any] struct {
 	first, last *Entry[T]

@@ -8,6 +8,7 @@
 //  1. Work waits only while what it asks for is in short supply.
 //  2. Classes that have work waiting are served in proportion to their weights. Within a class, each
 //     tenant gets an equal share, and likewise each group of a tenant and each flow of a group.
+//     Only at the processors does a part of a tenant's share go to its oldest work, whichever flow that is in.
 //  3. Work that has been admitted is never refused afterwards.
 //  4. Heartbeats, fences, leases and appends never ask for a processor, so they never wait behind data.
 package admission
@@ -28,6 +29,8 @@ type Work struct {
 	Group, Flow uint64
 
 	Size SizeClass // Of the whole request, where a client sets the pace.
+
+	Refusals uint8 // How often in a row its caller has just been refused after a wait. See Queue.Overdue.
 
 	Cost     int64     // In the unit of what it waits for: nanoseconds or bytes.
 	Deadline time.Time // After this nobody wants it done. Zero is never.

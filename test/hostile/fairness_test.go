@@ -19,19 +19,33 @@ import (
 	"strake/test/must"
 )
 
-// refusals is how much of an account's work of one class the nodes say that they have had no processor for.
-func refusals(t *testing.T, c *cluster.Cluster, account, class string) (total float64) {
-	line := regexp.MustCompile(`strake_admission_refused_total\{account="` + account + `",class="` + class + `",resource="processors"\} (\S+)`)
+// waits is how much of an account's work of one class the nodes say has waited for a processor, and for how long in all.
+type waits struct{ count, seconds float64 }
+
+func waitsOf(t *testing.T, c *cluster.Cluster, account, class string) (total waits) {
+	line := regexp.MustCompile(`strake_admission_(\w+)_total\{account="` + account + `",class="` + class + `",resource="processors"\} (\S+)`)
 	for _, n := range c.With(admin.Partition) {
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, n.Admin+"metrics", nil))
 		request.Header.Set("Authorization", "Bearer "+c.AdminToken)
 		response := must.Get(http.DefaultClient.Do(request))
-		if match := line.FindSubmatch(must.Get(io.ReadAll(response.Body))); match != nil {
-			total += must.Get(strconv.ParseFloat(string(match[1]), 64))
+		for _, match := range line.FindAllStringSubmatch(string(must.Get(io.ReadAll(response.Body))), -1) {
+			if value := must.Get(strconv.ParseFloat(match[2], 64)); match[1] == "wait_seconds" {
+				total.seconds += value
+			} else {
+				total.count += value
+			}
 		}
 		response.Body.Close()
 	}
 	return total
+}
+
+func (w waits) since(before waits) waits {
+	return waits{w.count - before.count, w.seconds - before.seconds}
+}
+
+func (w waits) mean() time.Duration {
+	return time.Duration(w.seconds / max(1, w.count) * float64(time.Second))
 }
 
 // press has each of so many connections send request again whenever it hears something, until ctx ends.
@@ -49,8 +63,8 @@ func press(ctx context.Context, addr string, connections int, request string) {
 	}
 }
 
-// The hog asks for so much that it is refused. Were requests served in order of arrival, the victim's
-// would wait as long as the hog's and be refused with them, however quick or slow the machine is.
+// The hog keeps a long backlog. Were requests served in order of arrival, the victim's
+// would wait as long as the hog's, however quick or slow the machine is.
 func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
 	const rows, connections, victimCalls = 100, 1800, 150
 	t.Setenv("GOMAXPROCS", "1")
@@ -83,20 +97,25 @@ func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
 				press(ctx, hostOf(t, n.Table), connections, tc.request+signature+protocol)
 			}
 		}
-		before := refusals(t, c, "hog", tc.class)
 		c.Await("the hog to overload "+tc.where, func() error {
-			if refusals(t, c, "hog", tc.class) < before+connections {
-				return fmt.Errorf("few of its requests have been refused")
+			began := time.Now()
+			hogBefore, victimBefore := waitsOf(t, c, "hog", tc.class), waitsOf(t, c, c.Account, tc.class)
+			for i, first := 0, time.Now(); i < victimCalls && time.Since(first) < siegeLength; i++ {
+				if _, err := victim.Tables.NewClient("rows").UpsertEntity(t.Context(), []byte(`{"PartitionKey":"p","RowKey":"r"}`), nil); err != nil {
+					t.Fatalf("beside an overload of %s, call %d: %v", tc.where, i, err)
+				}
+			}
+			hogs, victims := waitsOf(t, c, "hog", tc.class).since(hogBefore), waitsOf(t, c, c.Account, tc.class).since(victimBefore)
+			backlog := hogs.seconds / time.Since(began).Seconds()
+			t.Logf("%s: beside a backlog of %.0f, the victim waited for %v on average, and the hog for %v", tc.where, backlog, victims.mean(), hogs.mean())
+			if backlog < connections/2 {
+				return fmt.Errorf("only %.0f of its requests wait", backlog)
+			}
+			if victims.mean() > hogs.mean()/2 {
+				t.Errorf("the victim has borne the overload of %s", tc.where)
 			}
 			return nil
 		})
-		began := time.Now()
-		for i := 0; i < victimCalls && time.Since(began) < siegeLength; i++ {
-			if _, err := victim.Tables.NewClient("rows").UpsertEntity(t.Context(), []byte(`{"PartitionKey":"p","RowKey":"r"}`), nil); err != nil {
-				t.Fatalf("beside an overload of %s, call %d: %v", tc.where, i, err)
-			}
-		}
-		t.Logf("%s: the victim's calls took %v, and the hog was refused %.0f times", tc.where, time.Since(began), refusals(t, c, "hog", tc.class)-before)
 		stop()
 	}
 }

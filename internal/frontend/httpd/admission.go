@@ -25,7 +25,7 @@ type claims struct {
 	account             string // Empty until its signature has been found good.
 	queuedAs            string // The tenant as which it had its turn at a processor. Empty until then.
 	counted, overShare  bool
-	shed                bool // Its refusal has waited its turn.
+	shed                bool // It was refused a processor, and so has waited long enough to be told at once.
 	holds               []admission.Permit
 	place               admission.Permit // Among the requests in flight.
 	transfer, forwarded admission.Permit
@@ -168,16 +168,20 @@ func (x *Exchange) Admit(tenant, flow string) error {
 	}
 	x.claims.queuedAs = cmp.Or(tenant, x.tenant())
 	cost := requestCost + time.Duration(min(max(x.ContentLength, 0), sliceBytes))
+	refusals := x.conn.refusals
+	x.conn.refusals = 0
 	if x.server.controller.TryAdmit(admission.Request, cost) || !x.hasTimeToQueue() {
 		return nil
 	}
-	work := admission.Work{Class: admission.Request, Tenant: x.claims.queuedAs, Flow: x.conn.id, Cost: int64(cost), Abandoned: x.conn.caller.Leaving()}
+	work := admission.Work{Class: admission.Request, Tenant: x.claims.queuedAs, Flow: x.conn.id, Cost: int64(cost), Refusals: refusals, Abandoned: x.conn.caller.Leaving()}
 	if flow != "" {
 		work.Flow = xxhash.Sum64String(flow)
 	}
 	defer x.noteAdmission(time.Now())
 	err := x.server.controller.AdmitDuring(x.conn.caller.loopHandle, work)
-	x.claims.shed = err != nil
+	if err != nil {
+		x.claims.shed, x.conn.refusals = true, max(refusals, refusals+1)
+	}
 	return err
 }
 

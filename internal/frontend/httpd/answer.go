@@ -41,7 +41,7 @@ func (x *Exchange) Send(a Answer) (length int64, err error) {
 		c.unread = x.upload.received != x.upload.length
 		x.awaitTurnToAnswer(a.Status)
 	}
-	if c.unread || x.claims.overShare || c.ending.Load() || c.member.MustYield() {
+	if c.unread || x.claims.overShare || c.ending.Load() || c.member.MustYield(a.Status == http.StatusServiceUnavailable) {
 		x.persistence = closes
 	}
 

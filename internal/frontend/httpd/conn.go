@@ -27,17 +27,8 @@ var errIdle = errors.New("no request has begun to arrive")
 // readers are lent to connections that have bytes to read.
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, SmallBodyBytes) }}
 
-// accept returns the next connection, once there is room for it.
-func (s *Server) accept(listener net.Listener) (*conn, error) {
-	const pauseAfterError = 50 * time.Millisecond
-	inner, err := listener.Accept()
-	for err != nil && !errors.Is(err, net.ErrClosed) { // Running out of descriptors passes.
-		time.Sleep(pauseAfterError)
-		inner, err = listener.Accept()
-	}
-	if err != nil {
-		return nil, err
-	}
+// admit returns once there is room for a connection that has been accepted.
+func (s *Server) admit(inner net.Conn) *conn {
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
 	inner = socket.Adopt(inner)
 	c := &conn{Conn: inner, out: outlet{Conn: inner}, id: rand.Uint64(), peer: peer.Addr().Unmap()}
@@ -48,10 +39,10 @@ func (s *Server) accept(listener net.Listener) (*conn, error) {
 		c.caller.conn, c.caller.origin, c.caller.presence.at = c.Conn, origin, origin.ConnectedAfter()
 	}
 	c.caller.helpers = s.helpers
-	c.member = s.connections.Admit(inner)
+	c.member = s.connections.AdmitSince(inner, c.caller.presence.at)
 	c.out.member = c.member
 	c.idleUntil = time.Now().Add(maxStall)
-	return c, nil
+	return c
 }
 
 // conn is a client's connection.
@@ -66,6 +57,7 @@ type conn struct {
 	ending     atomic.Bool // The server is stopping.
 	unread     bool        // The client may still be sending the request that has been answered.
 	midRequest bool        // A request has begun to arrive, and no deadline has been set for the rest of it.
+	refusals   uint8       // Of its latest requests, for want of a processor.
 	idleUntil  time.Time   // When it is closed, unless a request has begun to arrive.
 
 	coroutine      loop.Coroutine
@@ -106,11 +98,12 @@ func (c *conn) waker() *loop.Task {
 
 // rest follows each response that leaves the connection open.
 func (c *conn) rest(idleTimeout time.Duration) {
-	if light := c.member.End(); light != c.overtakes && c.stream != nil {
+	now := c.caller.loopHandle.Now()
+	if light := c.member.End(now); light != c.overtakes && c.stream != nil {
 		c.overtakes = light
 		c.stream.Notify(c.waker(), nil)
 	}
-	c.midRequest, c.idleUntil = false, c.caller.loopHandle.Now().Add(idleTimeout)
+	c.midRequest, c.idleUntil = false, now.Add(idleTimeout)
 }
 
 // await returns nil once a request has begun to arrive. A connection that the loops watch gives errIdle in place of waiting.

@@ -60,6 +60,7 @@ type Server struct {
 
 	controller  *admission.Controller
 	connections *admission.Connections
+	accepted    acceptQueue
 
 	// A request waits for one of these only while it holds nothing of that one, or of any after it.
 	requests, heads, transfers, forwarded, answers *admission.Pool
@@ -80,6 +81,7 @@ func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Control
 		controller:  controller,
 		helpers:     newHelpers(memoryBytes),
 		connections: admission.NewConnections(connections, min(connections/4, maxAnonymous)),
+		accepted:    newAcceptQueue(memoryBytes, connections),
 		requests:    controller.NewPool("requests", int64(connections)),
 		heads:       controller.NewPool("heads", min(answerBytes, maxHeadsBytes)),
 		transfers:   controller.NewPool("transfers", transferBytes),
@@ -94,23 +96,24 @@ func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Control
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handle Handler) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var serving sync.WaitGroup
-	for {
-		c, err := s.accept(listener)
-		if err == nil {
-			serving.Add(1)
-			stop := context.AfterFunc(ctx, c.dismiss)
-			ended := func() { stop(); serving.Done() }
-			c.start(func(loopHandle loop.Handle) { s.serveConn(c, loopHandle, handle, ended) })
-			continue
+	s.accepted.serve(listener, func(accepted net.Conn) {
+		if ctx.Err() != nil {
+			accepted.Close()
+			return
 		}
-		if ctx.Err() == nil {
-			return err
-		}
-		drained := make(chan struct{})
-		go func() { serving.Wait(); close(drained) }()
-		wait.Within(context.Background(), drained, drainTimeout) // Whoever is still being answered is left to finish.
-		return nil
+		c := s.admit(accepted)
+		serving.Add(1)
+		stop := context.AfterFunc(ctx, c.dismiss)
+		ended := func() { stop(); serving.Done() }
+		c.start(func(loopHandle loop.Handle) { s.serveConn(c, loopHandle, handle, ended) })
+	})
+	if ctx.Err() == nil {
+		return net.ErrClosed
 	}
+	drained := make(chan struct{})
+	go func() { serving.Wait(); close(drained) }()
+	wait.Within(context.Background(), drained, drainTimeout) // Whoever is still being answered is left to finish.
+	return nil
 }
 
 // serveConn answers a connection's requests, in turn, until it is idle. It calls ended once the connection has ended or been dismissed.
