@@ -106,6 +106,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [crowds-of-uploads](crowds-of-uploads.md) | A range with many uploads waiting admits more at a time, and a retry keeps its place. |
 | [whole-uploads](whole-uploads.md) | Long uploads begin one after another, and are refused only before their first chunk. |
 | [slow-clients](slow-clients.md) | A long transfer claims memory a part at a time, and each size of request has its own queue and room. |
+| [the-door](the-door.md) | No backlog is shed that can be served within 2 s, a third of an account's turns go to its oldest request, and surplus connections wait as bare descriptors. |
 | [light-accounts](light-accounts.md) | Under overload a light account's connections are read before the others. |
 | [throttling](throttling.md) | A hot key is held to a backlog and not to a rate, and the limits that find slow nodes stretch under load. **Mostly replaced** by [admission](admission.md). |
 | [neighbours](neighbours.md) | An account may hold a multiple of what it leaves free, of connections and of disk, and its long scans take turns. **Mostly replaced** by [admission](admission.md). |

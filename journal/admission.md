@@ -3,6 +3,7 @@
 All work waits in one hierarchical fair queue, and a process lets in a few milliseconds of it at a time. What has waited 20 ms
 behind a backlog that will not shrink is refused, and the refusals are paced. This replaces the mechanisms of [throttling](throttling.md),
 [neighbours](neighbours.md) and [overload at scale](overload-at-scale.md), whose last commit is 770cd13. [The architecture](../docs/design/flow-control.md) has the picture.
+The shedding that this entry describes [has since been removed](the-door.md).
 
 ## The problem
 

@@ -83,7 +83,11 @@ func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
 						n.offer("light", 1, quiet, nil)
 					}
 				}
-				n.run(3*maxWait, overload)
+				for range maxWait / 10 / testCost { // The flood began long ago.
+					n.offer("heavy", 1, tc.heavy(), nil)
+				}
+				time.Sleep(maxWait * 19 / 20)
+				n.run(600*time.Millisecond, overload)
 				clear(n.longest)
 				clear(n.served)
 				n.run(time.Second, overload)

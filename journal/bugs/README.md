@@ -183,10 +183,10 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [rewrite-wants-four-copies](rewrite-wants-four-copies.md) | Encryption was refused in spite of the documented room. | open |
 | [slow-downloads-block-small-reads](slow-downloads-block-small-reads.md) | Slow downloads got every small read refused. | open |
 | [scans-pass-budget](scans-pass-budget.md) | Scans took a node to twice its memory budget. | open |
-| [waiting-rows-keep-buffers](waiting-rows-keep-buffers.md) | Waiting writes kept buffers that no pool counted. | open |
-| [shedding-starves-larger-requests](shedding-starves-larger-requests.md) | Larger requests were refused for as long as a crowd lasted. | open |
+| [waiting-rows-keep-buffers](waiting-rows-keep-buffers.md) | Waiting writes kept buffers that no pool counted. | fixed |
+| [shedding-starves-larger-requests](shedding-starves-larger-requests.md) | Larger requests were refused for as long as a crowd lasted. | fixed |
 | [crowd-completes-no-upload](crowd-completes-no-upload.md) | No upload of a crowd ended. | fixed |
-| [crowd-overflows-accept-queue](crowd-overflows-accept-queue.md) | Requests waited for 30 s in the kernel. | open |
+| [crowd-overflows-accept-queue](crowd-overflows-accept-queue.md) | Requests waited for 30 s in the kernel. | fixed |
 
 ## Blobs
 

@@ -1,7 +1,5 @@
 # crowd-overflows-accept-queue: requests waited for 30 s in the kernel
 
-It is open. No fix has been tried, since lost data and wrong answers came first.
-
 ## How it showed
 
 An independent test of 0.9.0 found it. Nine thousand clients wrote tiny rows through a front-end of 256 MiB. Hundreds of attempts had no answer for over 10 s, and the longest waited 26 to 34 s, in four runs of four. Five thousand waited at most 3 s.
@@ -10,10 +8,14 @@ An independent test of 0.9.0 found it. Nine thousand clients wrote tiny rows thr
 
 That front-end has room for 2,048 connections, and stops accepting when it is full. The kernel queues 4,096 more, and drops the packets of the rest, whose TCP then backs off.
 
-## A possible fix
+## Fix
 
-Go on accepting, and queue the excess as bare descriptors, with a 503 before 10 s.
+A front-end [goes on accepting](../the-door.md#connections), and the connections that find no room wait as bare descriptors, oldest first. In the same case the kernel dropped nothing, and the longest wait was 2.1 s.
 
 ## Test
 
-[Its script](../../test/known/scripts/capacity/crowd-overflows-accept-queue.py) is expected to fail.
+`TestACrowdThatFindsNoRoomWaitsOldestFirstAndNotInTheKernel`, in `internal/frontend/httpd`.
+
+## Cost
+
+A waiting connection takes under 1 KiB, and all of them at most a sixteenth of the budget. Clients beyond half of a node's limit of open files still wait in the kernel.

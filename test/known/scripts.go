@@ -22,7 +22,6 @@ var Scripts = []Script{
 	{Path: "calls/full-disk-stops-leaderless-writes.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 
-	{Path: "capacity/crowd-overflows-accept-queue.py", Long: true},
 	{Path: "capacity/deleted-table-stays-charged.py", Long: true},
 	{Path: "capacity/emptied-account-stays-over-quota.py", Long: true},
 	{Path: "capacity/full-hard-disks-stop-coding.py", Long: true},
@@ -35,7 +34,5 @@ var Scripts = []Script{
 	{Path: "capacity/row-deletes-wedge-full-cluster.py", Long: true},
 	{Path: "capacity/rows-delay-blob-collection.py", Long: true},
 	{Path: "capacity/scans-pass-budget.py", Long: true},
-	{Path: "capacity/shedding-starves-larger-requests.py", Long: true},
 	{Path: "capacity/slow-downloads-block-small-reads.py", Long: true},
-	{Path: "capacity/waiting-rows-keep-buffers.py", Long: true},
 }

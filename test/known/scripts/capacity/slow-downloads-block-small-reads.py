@@ -6,16 +6,22 @@ The control's crowd downloads a blob of 100 MiB. Either blob names one block man
 import collections
 import contextlib
 import os
+import resource
 import socket
 import time
 
-from crowd import need_open_files
 from lab import BLOCK_BLOB, CONTROL, MIB, Client, Local, each, in_background, main, need, say, verdict
 
 CROWD, BLOCKS = 800, 25 if CONTROL else 400
 
 downloads: list[socket.socket] = []
 statuses: dict[socket.socket, bytes] = {}
+
+
+def need_open_files(count: int) -> None:
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    need(most >= count, f"it takes {count} open files")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def begin_download(client: Client) -> None:
