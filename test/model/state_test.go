@@ -114,6 +114,7 @@ type owner struct {
 	durable   int8
 	written   int8 // Records, so far.
 	allocated int8 // Extents, so far.
+	carries   int8 // Its commits have the seals of so many owners before it, which yielded in turn.
 }
 
 // state is one moment of the world. A split's children have disjoint keys and

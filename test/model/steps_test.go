@@ -157,7 +157,7 @@ func (t turn) succeed(o int8) {
 	if last.phase == handedBack || last.phase == serving && t.flaw == successorDoesNotAsk {
 		t.do("%s takes the log from the last owner", o, func(s *state) {
 			me := &s.owners[o]
-			me.log, me.durable, me.phase = last.log, last.durable, serving
+			me.log, me.durable, me.phase, me.carries = last.log, last.durable, serving, last.carries+1
 		})
 	}
 }
@@ -253,8 +253,11 @@ func (t turn) releaseWithLog(o int8) {
 			switch e := &s.extents[x]; {
 			case e.status == open && (e.acknowledged == 0 || t.flaw == sharedLogNotSealed):
 				e.status = dropped
-			case e.status == open || e.status == sealed && e.unconfirmed && e.writer == o && e.acknowledged < e.length:
+			case e.status != open && (e.status != sealed || !e.unconfirmed):
+			case e.writer >= o-s.owners[o].carries:
 				e.status, e.length, e.certain = sealed, e.acknowledged, e.acknowledged
+			default: // The parts do not read a tail that an owner has appended again.
+				e.length = e.certain
 			}
 		}
 	})

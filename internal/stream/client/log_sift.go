@@ -51,8 +51,12 @@ func (f *sifting) readPart(s *Set, id stream.ExtentID, offset int64, limit func(
 	if !slices.Contains(f.shared, id) {
 		return s.readPart(id, offset, limit)
 	}
-	if holders := sifters(s, extent); len(holders) > 0 && offset < limit(extent) && !f.failed {
-		part, err := f.ask(s, holders, stream.SiftRequest{Extent: extent, Offset: offset, End: limit(extent), Keys: s.Share.Keys})
+	// The owner that was split had appended any unconfirmed tail again before it served, so no part needs it.
+	if extent.Acknowledged < extent.Length {
+		limit = certainLength
+	}
+	if holders, end := sifters(s, extent), certainLength(extent); len(holders) > 0 && offset < end && !f.failed {
+		part, err := f.ask(s, holders, stream.SiftRequest{Extent: extent, Offset: offset, End: end, Keys: s.Share.Keys})
 		if err == nil || s.ctx.Err() != nil {
 			return part, err
 		}
@@ -70,11 +74,10 @@ func (f *sifting) readPart(s *Set, id stream.ExtentID, offset int64, limit func(
 	return part, err
 }
 
-// sifters returns the holders of an extent in the order of asking. There are none if this node
-// is one, or if the extent may have a tail that some of them lack.
+// sifters returns the holders of an extent in the order of asking. There are none if this node is one.
 func sifters(s *Set, extent stream.Extent) []replica {
 	known := s.client.locations.get(extent.ID)
-	if known == nil || extent.Unconfirmed || len(known.replicas) < stream.Replicas || known.replicas[len(known.replicas)-1].peer.Local() {
+	if known == nil || len(known.replicas) < stream.Replicas || known.replicas[len(known.replicas)-1].peer.Local() {
 		return nil
 	}
 	order := slices.Clone(known.replicas) // The writer's own node, which is likely to be busy, comes last.
