@@ -27,6 +27,9 @@ var (
 	CancelReservation = rpc.Method{ID: 0x0405, Name: "range.cancel-reservation", Lane: rpc.Data}
 )
 
+// Receipt carries a credit.Grant back to the owner that gave it, when no request does. Its answer says nothing, and earlier releases do not know it.
+var Receipt = rpc.Method{ID: 0x040a, Name: "range.receipt", Lane: rpc.Data}
+
 // Reservation names the credit that an owner is keeping for a request. Zero is none.
 type Reservation uint64
 

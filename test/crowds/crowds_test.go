@@ -81,3 +81,27 @@ func TestACrowdOfUploadsEndsOneAfterAnother(t *testing.T) {
 		})
 	}
 }
+
+// A write that comes during a sync waits for that one too. That is no queue, and fewer in flight would wait as long.
+func TestSlowSyncsAreSharedByManyWrites(t *testing.T) {
+	for _, size := range []int{500, 10_000, 63_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			harness.Run(t, harness.Options{Racks: 3, NoEncryption: true}, func(t *testing.T, c *harness.Cluster) {
+				const clients, enough = 100, 600
+				tables := c.Clients().Tables
+				must.Get(tables.CreateTable(t.Context(), "permits", nil))
+				table, text := tables.NewClient("permits"), noise(size/4)
+				write := func(ctx context.Context, client, done int) error {
+					_, err := table.UpsertEntity(ctx, fmt.Appendf(nil, `{"PartitionKey":"%d","RowKey":"r","A":"%x","B":"%[2]x"}`, client, text), nil)
+					return err
+				}
+				slowDownDisks(c)
+				untilEnough(1, 20, time.Minute, write)
+				succeeded, took := untilEnough(clients, enough, 20*time.Second, write)
+				if succeeded < enough || took > 6*time.Second {
+					t.Errorf("%d writes succeeded in %v", succeeded, took)
+				}
+			})
+		})
+	}
+}

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -13,6 +14,10 @@ const (
 	// Writes wait for tables side by side, so fewer in flight would wait no less. Only beyond this, which
 	// is half the life of an attempt, does such a wait count as a queue. See journal/bugs/cold-writes.md.
 	coldTolerance = 500 * time.Millisecond
+
+	// A write that comes during a sync waits for that one too. So if one that found no queue
+	// has been slow, twice as long is no sign of a queue either, up to maxExcused.
+	maxExcused = coldTolerance
 
 	// A router's report of its backlog counts for backlogLife, since its requests may all have timed out.
 	backlogLife = 2 * time.Second
@@ -54,6 +59,15 @@ type Account struct {
 type backlog struct {
 	bytes             int64
 	since, reportedAt time.Duration
+	offered           float64 // The router's bytes a second, once it has been silent for longer than a meter remembers.
+}
+
+// admit charges a claim. Half of the limit is for the first requests of partition keys, so what is in flight counts twice.
+func (a *Account) admit(c *Claim, now time.Duration) {
+	c.isUnloaded = 4*a.inFlight.bytes < a.limit.bytes && now-a.queuedTo > maxQueueBreak
+	a.inFlight.add(c, a.cost(c))
+	c.admittedAt, c.beganAt = now, now
+	a.limit.peak = max(a.limit.peak, 2*a.inFlight.bytes)
 }
 
 func (a *Account) fits(c *Claim) bool {
@@ -80,13 +94,45 @@ func (a *Account) hear(d Demand, now time.Duration) {
 	if d.Backlog == 0 && len(a.backlogs) == 0 {
 		return
 	}
-	a.backlogBytes += d.Backlog - a.backlogs[d.Router].bytes
+	before := a.backlogs[d.Router]
+	a.backlogBytes += d.Backlog - before.bytes
 	if d.Backlog == 0 {
 		delete(a.backlogs, d.Router)
 	} else {
-		a.backlogs[d.Router] = backlog{d.Backlog, now - d.Age, now}
+		a.backlogs[d.Router] = backlog{d.Backlog, now - d.Age, now, before.offeredAfter(d, now)}
 	}
 	a.sweep(now)
+}
+
+// offeredAfter is the router's rate after a further report. The zero backlog stands for none.
+func (b backlog) offeredAfter(d Demand, now time.Duration) float64 {
+	const memory = 2 * meterPeriod
+	silence := d.Age
+	if b.bytes > 0 {
+		silence = now - b.reportedAt
+	}
+	switch {
+	case b.offered > 0:
+		return (b.offered*memory.Seconds() + float64(d.Arrived)) / (memory + silence).Seconds()
+	case silence > memory:
+		return float64(d.Arrived) / silence.Seconds()
+	}
+	return 0
+}
+
+// offeredRate goes by the routers' own rates once a third of them are seldom heard from. A meter would then
+// show too little while they are silent, and too much while they catch up.
+func (a *Account) offeredRate(routers int, now time.Duration) float64 {
+	sum, seldom := 0.0, 0
+	for _, b := range a.backlogs {
+		if b.offered > 0 {
+			sum, seldom = sum+b.offered, seldom+1
+		}
+	}
+	if seldom < max(2, routers/3) {
+		return a.offered.perSecond(now)
+	}
+	return sum * float64(routers) / float64(seldom)
 }
 
 // backlogAge is how long requests have been waiting at the routers, or zero unless that is long at a third of them.
@@ -123,7 +169,7 @@ func (a *Account) sweep(now time.Duration) {
 func (a *Account) noteServed(c *Claim, replyBytes int, now time.Duration) {
 	a.served.add(c.windowCost(), now)
 	a.replyBytes += (int64(replyBytes) - a.replyBytes) / 4
-	took := now - c.admittedAt
+	took := now - c.beganAt
 	if a.class == Uploads {
 		waiting := float64(a.waitingBytes+a.backlogBytes)/float64(c.windowCost()) + float64(len(a.turns))
 		a.crowd.noteServed(c, took, 1+waiting/waitingPerPlace)
@@ -132,11 +178,15 @@ func (a *Account) noteServed(c *Claim, replyBytes int, now time.Duration) {
 	if a.answers == 0 || took < a.quickest {
 		a.quickest = took
 	}
-	a.delays += took - min(c.ColdFor, coldTolerance, took)
+	took -= min(c.ColdFor, coldTolerance, took)
+	a.delays += took
 	a.answers++
+	if c.isUnloaded {
+		a.limit.excused = max(a.limit.excused, min(2*took, maxExcused))
+	}
 	if a.limit.isDue(now) {
 		before := a.limit.bytes
-		a.limit.review(a.delay(), a.inFlight.bytes, now)
+		a.limit.review(finding{delay: a.delay(), inFlight: 2 * a.inFlight.bytes, maxLeap: math.Inf(1)}, now)
 		if a.crowd.places >= minClaims { // The limit would take the delay that they add for the unloaded one, and add as much again.
 			a.limit.bytes = min(a.limit.bytes, before)
 		}

@@ -3,24 +3,18 @@ package credit
 import "time"
 
 const (
-	// transitTolerance is how long requests and answers may wait in the queues of a server's link.
-	transitTolerance = 6 * time.Millisecond
-
-	// Busy processors delay round trips too, but gain by the larger batches. So the tolerance then grows up to this.
-	busyTransitTolerance = 25 * time.Millisecond
-
-	// A stolen processor or a slow router delays a few round trips, and a cut for that would hold requests back for far longer.
-	// So a server that has had no standing queue for calmSpan cuts its budget only for a delay that lasts for passingDelay.
-	passingDelay, calmSpan = 150 * time.Millisecond, time.Second
-
 	// An account that holds less than this fraction of the budget is admitted even if the budget is spent.
 	assuredDivisor = 4
 
 	// All the windows for an account come to this many times what it admits, so that the next request is always at hand.
 	overcommitment = 3
 
-	// With fewer requests in flight than this, the delay is their own time on the link, which is idle between them.
-	minBudgetClaims = 4
+	// The bodies that have been asked for may take so long that the link must be full of requests which did not ask.
+	// They then count for nothing, or the server would stand idle beside those.
+	floodedTransit = 500 * time.Millisecond
+
+	// answerOverheadBytes is what an answer is charged besides its size. Its processor time has been spent.
+	answerOverheadBytes = 256
 
 	// sweepInterval is how often overdue claims and old reports are looked for.
 	sweepInterval = 100 * time.Millisecond
@@ -30,37 +24,26 @@ const (
 // that are on their way. It shrinks when even the quickest round trip that routers report is delayed, since what
 // delays them all is the server's own link or processors.
 type Budget struct {
-	limit     limit
-	inFlight  int64
-	usualCost int64
-	uploads   int64 // The part of inFlight that is of that class.
-	answers   answers
-	transit   time.Duration // The least that has been reported since the limit's review, or zero.
+	limit    ownerLink
+	inFlight int64
+	uploads  int64 // The part of inFlight that is of that class.
+	awaited  int64 // The part that is of other bodies which have been asked for, and have yet to come.
+	answers  answers
 
-	queue              queue
-	waitingAccounts    int
-	heldBytes          int64    // The memory of the requests that wait.
-	overdue            []*Claim // They have left the queue, and Next has yet to return them.
-	sweptAt            time.Duration
-	emptyAt, crowdedAt time.Duration // When a review last found no queue, and a standing one.
+	queue           queue
+	waitingAccounts int
+	heldBytes       int64    // The memory of the requests that wait.
+	overdue         []*Claim // They have left the queue, and Next has yet to return them.
+	sweptAt         time.Duration
 
 	routers routerCount
 }
 
 // NewBudget returns a budget that never grows beyond maxBytes.
-func NewBudget(maxBytes int64) *Budget {
-	b := &Budget{limit: newLimit(transitTolerance, maxBytes)}
-	b.limit.bytes /= 2
-	b.limit.delay, b.limit.unloaded = minReviewInterval, minReviewInterval // The first round trips bring these down.
-	return b
-}
+func NewBudget(maxBytes int64) *Budget { return &Budget{limit: newOwnerLink(maxBytes)} }
 
 // NoteProcessorDelay takes a sample of how long work waits for the server's processors. Call it every few milliseconds while requests come.
-func (b *Budget) NoteProcessorDelay(delay time.Duration) {
-	const waitsPerRoundTrip, decayDivisor = 8, 64
-	decayed := b.limit.tolerance - b.limit.tolerance/decayDivisor
-	b.limit.tolerance = min(max(decayed, transitTolerance+waitsPerRoundTrip*delay), busyTransitTolerance)
-}
+func (b *Budget) NoteProcessorDelay(delay time.Duration) { b.limit.noteProcessorDelay(delay) }
 
 // Accounts are those of one range, by Class.
 type Accounts [Classes]Account
@@ -70,7 +53,7 @@ func (b *Budget) NewAccounts() *Accounts {
 	accounts := new(Accounts)
 	for class := range accounts {
 		accounts[class] = Account{class: Class(class), limit: newLimit(serviceTolerance, b.limit.most), backlogs: map[uint32]backlog{}}
-		accounts[class].limit.unloaded = serviceTolerance // The first answer brings this down. From zero it could not rise.
+		accounts[class].limit.unloaded = serviceTolerance // The first answer brings this down.
 	}
 	accounts[LongReads].limit.bytes = b.limit.most
 	accounts[Uploads].turns = KeptTurns{}
@@ -78,11 +61,8 @@ func (b *Budget) NewAccounts() *Accounts {
 }
 
 func (b *Budget) used(now time.Duration) int64 {
-	return b.inFlight + b.answers.undelivered(b.deliveryTime(), now)
+	return b.inFlight + b.answers.undelivered(b.limit.deliveryTime(), now)
 }
-
-// deliveryTime is how long an answer that no router acknowledges is taken to stay in the network.
-func (b *Budget) deliveryTime() time.Duration { return 2 * b.limit.target() }
 
 func (b *Budget) fits(c *Claim, now time.Duration) bool {
 	a := c.account
@@ -92,6 +72,9 @@ func (b *Budget) fits(c *Claim, now time.Duration) bool {
 	used := b.used(now)
 	if a.class != Uploads { // One upload may be many times the budget.
 		used -= max(0, b.uploads-b.limit.bytes/4)
+	}
+	if b.limit.delay > floodedTransit {
+		used -= b.awaited
 	}
 	if used < b.limit.bytes {
 		return true
@@ -113,14 +96,14 @@ func (b *Budget) count(a *Account, bytes int64) {
 
 func (b *Budget) admit(c *Claim, now time.Duration) {
 	a := c.account
-	a.inFlight.add(c, a.cost(c))
-	c.admittedAt = now
+	a.admit(c, now)
 	b.count(a, c.cost)
-	if a.class != Uploads {
-		b.usualCost += (min(c.cost, MaxUnaskedBytes) - b.usualCost) / 16
-		b.limit.least = max(2*minLimitBytes, minBudgetClaims*b.usualCost)
+	c.isAwaited = c.Asks && a.class != Uploads
+	if c.isAwaited {
+		b.awaited += c.cost
 	}
-	a.limit.peak, b.limit.peak = max(a.limit.peak, a.inFlight.bytes), max(b.limit.peak, b.used(now))
+	b.limit.noteAdmitted(c)
+	b.limit.peak = max(b.limit.peak, b.used(now))
 }
 
 // Enter takes a request and the demand that came with it.
@@ -169,41 +152,32 @@ func (b *Budget) nextInTurn(now time.Duration) *Claim {
 
 // Hear takes the demand that came with the body of a request that has entered already.
 func (b *Budget) Hear(c *Claim, d Demand, now time.Duration) {
+	b.stopAwaiting(c, now)
 	c.demand = d.InFlight + d.Backlog
 	c.account.hear(d, now)
 	b.routers.note(d.Router, now)
-	if d.Echo != 0 {
-		b.answers.acknowledge(d.Echo)
-		if transit := time.Duration(1 + clockField.since(d.Echo, int64(now))); b.transit == 0 || transit < b.transit {
-			b.transit = transit
-		}
+	b.HearEcho(d.Echo, now)
+}
+
+// HearEcho takes a grant that a router has sent back, with a request or as a receipt. It may be zero.
+func (b *Budget) HearEcho(echo Grant, now time.Duration) {
+	if echo != 0 {
+		b.answers.acknowledge(echo)
+		b.limit.noteTransit(time.Duration(1 + clockField.since(echo, int64(now))))
 	}
 	b.review(now)
 }
 
-func (b *Budget) grace(now time.Duration) time.Duration {
-	if b.crowdedAt == 0 || b.queue.claims > 0 && now-b.emptyAt > maxQueueBreak {
-		b.crowdedAt = now
-	} else if b.queue.claims == 0 {
-		b.emptyAt = now
+func (b *Budget) stopAwaiting(c *Claim, now time.Duration) {
+	if c.isAwaited {
+		c.isAwaited, c.beganAt = false, now
+		b.awaited -= c.cost
 	}
-	if now-b.crowdedAt < calmSpan {
-		return 0
-	}
-	return passingDelay
 }
 
 func (b *Budget) review(now time.Duration) {
-	if !b.limit.isDue(now) {
-		return
-	}
-	b.limit.grace = b.grace(now)
-	switch {
-	case b.transit != 0:
-		b.limit.review(b.transit, b.used(now), now)
-		b.transit = 0
-	case now-b.limit.reviewedAt >= maxReviewInterval: // No router is busy enough to report, or the only one is in this process.
-		b.limit.review(min(b.limit.delay, b.limit.unloaded), b.used(now), now)
+	if b.limit.isDue(now) {
+		b.limit.resize(b.used(now), b.queue.claims > 0, now)
 	}
 }
 
@@ -264,7 +238,7 @@ func (b *Budget) NextTick(now time.Duration) (time.Duration, bool) {
 		return 0, false
 	}
 	if b.used(now) > b.inFlight {
-		return now + min(b.deliveryTime()/8, sweepInterval), true
+		return now + min(b.limit.deliveryTime()/8, sweepInterval), true
 	}
 	return now + sweepInterval, true
 }
@@ -281,6 +255,7 @@ const (
 
 // Leave returns an admitted claim's credit. ReplyBytes is the length of the answer, if the request was served.
 func (b *Budget) Leave(c *Claim, outcome Outcome, replyBytes int, now time.Duration) {
+	b.stopAwaiting(c, now)
 	a, cost := c.account, c.cost
 	a.inFlight.remove(c)
 	b.count(a, -cost)
@@ -291,7 +266,7 @@ func (b *Budget) Leave(c *Claim, outcome Outcome, replyBytes int, now time.Durat
 		return
 	}
 	if !c.Local {
-		bytes := int64(replyBytes+overheadBytes) / markField.unit * markField.unit
+		bytes := int64(replyBytes+answerOverheadBytes) / markField.unit * markField.unit
 		b.used(now)
 		b.answers.sent += bytes
 		a.answerBytes, a.answersEnd = a.undelivered(&b.answers)+bytes, b.answers.sent
@@ -303,7 +278,7 @@ func (b *Budget) Leave(c *Claim, outcome Outcome, replyBytes int, now time.Durat
 // so that requests wait about as long at each. While nothing waits, each router also has an equal share for its next burst.
 func (b *Budget) Grant(c *Claim, now time.Duration) Grant {
 	a := c.account
-	admits := min(a.limit.bytes, b.limit.bytes/int64(max(1, b.waitingAccounts)))
+	admits := min(a.limit.bytes, b.limit.bytes/b.queue.sharers(c))
 	admits = max(admits, int64(a.crowd.places)*c.windowCost())
 	total := min(overcommitment*admits, b.limit.most/2) * c.windowCost() / (c.windowCost() + a.replyBytes) // Routers do not count answers.
 	demand := a.backlogBytes + a.waitingBytes + int64(a.inFlight.claims)*c.windowCost()
@@ -320,7 +295,7 @@ func (b *Budget) Queue(accounts *Accounts, now time.Duration) (q Queue, exists b
 	for i := range accounts {
 		a := &accounts[i]
 		a.sweep(now)
-		q.Offered += a.offered.perSecond(now)
+		q.Offered += a.offeredRate(b.routers.count(), now)
 		q.Served += a.served.perSecond(now)
 		lasted := a.backlogAge(b.routers.count())
 		if a.hasQueue(now) {

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// overheadBytes is what a request or an answer is charged besides its size, for its packets and its processor time.
+	// overheadBytes is what a request is charged besides its size, for its packets and its processor time.
 	overheadBytes = 1 << 10
 
 	// A request of up to SmallBytes is sent as soon as its window has room. One of over MaxUnaskedBytes
@@ -83,8 +83,11 @@ type Claim struct {
 	index      int // In waiting.
 
 	// Only a Budget uses these.
-	account *Account
-	demand  int64 // The bytes that its router had in flight or waiting.
+	account    *Account
+	demand     int64         // The bytes that its router had in flight or waiting.
+	beganAt    time.Duration // When it was admitted, or its body came unless that is an upload's.
+	isAwaited  bool          // It counts in Budget.awaited.
+	isUnloaded bool          // It found its account with room to spare, so its time is none of a queue.
 }
 
 // IsWaiting reports whether the claim is in a queue.

@@ -10,12 +10,11 @@ import (
 	"time"
 
 	"strake/internal/wire"
-	"strake/test/known"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many shapes each test draws")
 
-// unevenSeeds are the shapes on which a test is known to fail, among the first 200, and the worst of the next 800 for an overload.
+// unevenSeeds are further shapes that a test always draws, since journal/bugs/uneven-credit.md showed on them.
 var unevenSeeds = map[string][]uint64{
 	"TestAnOverloadFillsTheLinkAndNotItsQueue":               {146, 189, 774},
 	"TestTheOwnerKnowsTheTrueDemand":                         {128, 140},
@@ -28,7 +27,7 @@ var unevenSeeds = map[string][]uint64{
 	"TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt":       {59, 69, 88, 91, 108, 126, 136, 168, 189},
 }
 
-// hardSeeds are further shapes that a test always draws, since it has failed on them.
+// hardSeeds are the others on which a test has failed.
 var hardSeeds = map[string][]uint64{
 	// A write takes most of serviceTolerance even when it is alone.
 	"TestAnOverloadFillsTheLinkAndNotItsQueue":           {53, 313, 333, 615, 875},
@@ -41,11 +40,9 @@ var hardSeeds = map[string][]uint64{
 }
 
 // forEachWorld runs check on drawn shapes and loads. It returns what is wrong, or "".
-// A failure on one of unevenSeeds is excused only if check has set missIsAdmitted.
 func forEachWorld(t *testing.T, check func(w *world, l *load) string) {
 	t.Parallel()
-	uneven := unevenSeeds[t.Name()]
-	drawn := slices.Concat(uneven, hardSeeds[t.Name()])
+	drawn := slices.Concat(unevenSeeds[t.Name()], hardSeeds[t.Name()])
 	for seed := range *seeds {
 		drawn = append(drawn, seed)
 	}
@@ -53,14 +50,8 @@ func forEachWorld(t *testing.T, check func(w *world, l *load) string) {
 	for _, seed := range slices.Compact(drawn) {
 		w := newWorld(seed)
 		l := w.drawLoad(w.newRange())
-		var err error
 		if problem := check(w, l); problem != "" {
-			err = fmt.Errorf("seed %d, %v, writes %t, %d bytes: %s", seed, w.shape, l.writes, l.bytes, problem)
-		}
-		if slices.Contains(uneven, seed) && (err == nil || w.missIsAdmitted) {
-			known.Bug(t, "uneven-credit", err)
-		} else if err != nil {
-			t.Error(err)
+			t.Errorf("seed %d, %v, writes %t, %d bytes: %s", seed, w.shape, l.writes, l.bytes, problem)
 		}
 	}
 }
@@ -76,7 +67,6 @@ func TestAnOverloadFillsTheLinkAndNotItsQueue(t *testing.T) {
 		w.run(2 * time.Second)
 		used, queued := float64(len(l.waits))/2/w.capacity(l), max(w.in.longest, w.out.longest)
 		if used < 0.9 || queued > 150*time.Millisecond {
-			w.missIsAdmitted = !l.writes && used >= 0.65 && queued <= 700*time.Millisecond
 			return fmt.Sprintf("%.2f of the link was used, and packets waited for %v", used, queued)
 		}
 		l.stopped = true
@@ -96,7 +86,6 @@ func TestTheOwnerKnowsTheTrueDemand(t *testing.T) {
 		w.run(2 * time.Second)
 		q, _ := w.budget.Queue(l.to.accounts, w.now)
 		if ratio := q.Offered / q.Served / times; !(ratio > 0.7 && ratio < 1.4) || q.Lasted < time.Second || q.Delay < time.Second/2 {
-			w.missIsAdmitted = ratio > 0.5 && ratio < 2 && q.Lasted >= time.Second && q.Delay >= time.Second/2
 			return fmt.Sprintf("%.1f times the capacity is reported as %+v", times, q)
 		}
 		return ""
@@ -114,7 +103,6 @@ func TestALoadThatFitsHasNoStandingQueue(t *testing.T) {
 			longest = max(longest, q.Lasted)
 		}
 		if longest > 100*time.Millisecond {
-			w.missIsAdmitted = longest <= 200*time.Millisecond
 			return fmt.Sprintf("the owner reports a queue that has lasted for %v", longest)
 		}
 		return ""
@@ -132,7 +120,6 @@ func TestATenantGetsItsShareHoweverManyRangesAnotherHas(t *testing.T) {
 		w.settle(2*time.Second, l)
 		w.run(2 * time.Second)
 		if share := float64(len(l.waits)) / 2 / w.capacity(l); share < 0.35 {
-			w.missIsAdmitted = share >= 0.01
 			return fmt.Sprintf("it got %.2f of the link", share)
 		}
 		return ""
@@ -163,7 +150,6 @@ func TestTheNeighboursOfAnOverloadHardlyWait(t *testing.T) {
 				light.stopped, hot.stopped = true, true
 				w.run(timeout)
 				if light.refused+light.expired > 0 || light.longestWait() > 300*time.Millisecond {
-					w.missIsAdmitted = light.refused+light.expired == 0 && light.longestWait() <= 450*time.Millisecond
 					return fmt.Sprintf("%d failed, and one waited for %v", light.refused+light.expired, light.longestWait())
 				}
 				return ""
@@ -195,7 +181,6 @@ func TestWhatCannotBeServedInTimeIsRefusedAtOnce(t *testing.T) {
 		w.settle(2*timeout, l)
 		w.run(timeout)
 		if used := float64(len(l.waits)) / timeout.Seconds() / w.capacity(l); used < 0.9 || l.expired > l.refused/4 {
-			w.missIsAdmitted = used >= 0.85 && l.expired <= (l.refused+l.expired)*55/100
 			return fmt.Sprintf("%.2f of the link was used, %d were refused at once and %d after a wait", used, l.refused, l.expired)
 		}
 		return ""

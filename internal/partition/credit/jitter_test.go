@@ -21,7 +21,6 @@ func TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt(t *testing.T) {
 		w.settle(6*time.Second, l)
 		w.run(4 * time.Second)
 		if l.refused+l.expired > 0 || l.longestWait() > time.Second {
-			w.missIsAdmitted = float64(len(l.waits))/4 >= w.capacity(l)/5 && l.longestWait() <= 4500*time.Millisecond
 			return fmt.Sprintf("%.2f of the link was used, and requests waited for %v", float64(len(l.waits))/4/w.capacity(l), l.longestWait())
 		}
 		return ""

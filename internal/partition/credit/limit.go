@@ -12,102 +12,84 @@ const (
 	// A limit is reviewed once in each delay that it measures, since a change shows no sooner, but within these bounds.
 	minReviewInterval, maxReviewInterval = 20 * time.Millisecond, 200 * time.Millisecond
 
-	// On a shared network the delay comes and goes with others' traffic, and a smaller limit would not shorten it.
-	jittersTolerated, maxJitterTolerance = 3, 80 * time.Millisecond
+	// A delay that has lasted for leastSpan with the limit at its least is none that less in flight would shorten.
+	leastSpan = 500 * time.Millisecond
+
+	// A limit in use doubles while its delay shows no queue, and no longer leaps once that has taken this fraction of the tolerance.
+	leapDamping = 2
 )
 
-// limit finds how many bytes may be in flight before a delay exceeds its unloaded value by a tolerance, or doubles.
+// limit finds how many bytes may be in flight before a delay exceeds its usual value by a tolerance, or by its unloaded value.
 type limit struct {
 	bytes, least, most int64
 	tolerance          time.Duration
-	grace              time.Duration // For so long the delay may be over its target before anything is cut.
 
 	delay    time.Duration // At the last review.
-	unloaded time.Duration // The least delay since the bytes in flight were last as few as they can be.
-	jitter   time.Duration // The mean change in the delay between reviews, while too little is in flight to cause any.
+	unloaded time.Duration // The least that it has been.
+	excused  time.Duration // It has been this long with little in flight. That fades once the delay is longer, or far shorter.
+
+	leastFrom    time.Duration // Since when the limit has been at its least.
+	delayAtLeast time.Duration // The shortest since then.
 
 	settledAt  time.Duration // When the last cut will have shown in the delay.
 	reviewedAt time.Duration
 	metAt      time.Duration // When the delay was last within its target.
-	peak       int64         // The most in flight since then.
+	peak       int64         // The most in flight since the last review.
+}
+
+// finding is what a review goes by.
+type finding struct {
+	delay     time.Duration
+	inFlight  int64
+	maxLeap   float64 // How many bytes may be added at once, while the delay shows no queue at all.
+	forbidCut bool    // A long delay probably has another cause.
 }
 
 func newLimit(tolerance time.Duration, most int64) limit {
 	return limit{bytes: min(initialLimitBytes, most), least: minLimitBytes, most: most, tolerance: tolerance}
 }
 
-func (l *limit) target() time.Duration {
-	return l.unloaded + max(l.unloaded, l.tolerance, min(jittersTolerated*l.jitter, maxJitterTolerance))
-}
+// usual is the longest delay that is no sign of a queue.
+func (l *limit) usual() time.Duration { return max(l.unloaded, l.excused) }
+
+func (l *limit) target() time.Duration { return l.usual() + max(l.unloaded, l.tolerance) }
 
 func (l *limit) isDue(now time.Duration) bool {
 	return now-l.reviewedAt >= min(max(l.delay, minReviewInterval), maxReviewInterval)
 }
 
-func (l *limit) review(delay time.Duration, inFlight int64, now time.Duration) {
-	if l.peak <= 4*minLimitBytes {
-		const gain = 16
-		l.jitter += ((delay - l.delay).Abs() - l.jitter) / gain
+// learn finds what of a delay is not the doing of the bytes in flight.
+func (l *limit) learn(delay, now time.Duration) {
+	const fadeDivisor = 16
+	l.unloaded, l.delayAtLeast = min(l.unloaded, delay), min(l.delayAtLeast, delay)
+	if l.bytes > l.least || now < l.settledAt {
+		l.leastFrom, l.delayAtLeast = now, math.MaxInt64
+	} else if now-l.leastFrom >= leastSpan {
+		l.excused, l.leastFrom, l.delayAtLeast = l.delayAtLeast, now, math.MaxInt64
 	}
-	settled := now >= l.settledAt
-	if delay < l.unloaded || l.bytes <= l.least && settled { // Less in flight would not shorten it.
-		l.unloaded = delay
+	l.excused = min(l.excused, 2*delay)
+	if delay > l.excused {
+		l.excused -= l.excused / fadeDivisor
 	}
-	target := l.target()
-	bytes, used := float64(l.bytes), float64(delay)/float64(target)
+}
+
+func (l *limit) review(f finding, now time.Duration) {
+	l.learn(f.delay, now)
+	usual, target := l.usual(), l.target()
+	bytes, peak, used := float64(l.bytes), float64(l.peak), float64(f.delay)/float64(target)
 	switch {
 	case used <= 1: // Growth stops short of the target, since the delay lags behind it.
-		bytes = max(bytes, min(bytes*(1+(0.8-used)/2), float64(l.peak)/max(used, 0.3)))
+		queued := float64(max(f.delay-usual, 0)) / float64(target-usual)
+		held := min(bytes, peak)
+		bytes = max(bytes, min(bytes*(1+(0.8-used)/2), peak/max(used, 0.3)), held+min(held*(1-leapDamping*queued), f.maxLeap))
 		l.metAt = now
-	case now-l.metAt < l.grace:
+	case f.forbidCut:
 	case 2*l.peak < l.bytes: // The limit has held nothing back yet.
 		bytes *= max(1/used, 0.5)
-	case settled: // Half of the way at a time, since a cut that goes too far leaves the link idle.
+	case now >= l.settledAt && l.bytes > l.least: // Half of the way at a time, since a cut that goes too far leaves the link idle.
 		bytes *= max(1/math.Sqrt(used), 0.25)
-		l.settledAt = now + 2*delay
+		l.settledAt = now + 2*f.delay
 	}
 	l.bytes = int64(min(max(bytes, float64(l.least)), float64(l.most)))
-	l.delay, l.reviewedAt, l.peak = delay, now, inFlight
-}
-
-// answers counts the bytes of a server's answers that are still in the network. They all cross one link, in about
-// the order in which they were sent. So a router that has received one acknowledges all the earlier ones too.
-type answers struct {
-	sent, delivered int64
-	decayedAt       time.Duration
-}
-
-func (a *answers) acknowledge(echo Grant) {
-	a.delivered = max(a.delivered, a.sent-markField.since(echo, a.sent))
-}
-
-func (a *answers) undelivered(deliveryTime, now time.Duration) int64 {
-	if elapsed := min(now-a.decayedAt, deliveryTime); elapsed >= deliveryTime/16 { // Shorter steps would be lost to rounding.
-		a.delivered = a.sent - (a.sent-a.delivered)*int64(deliveryTime-elapsed)/int64(deliveryTime)
-		a.decayedAt = now
-	}
-	return a.sent - a.delivered
-}
-
-// meter measures a rate over the last one or two meterPeriods, or since it was started.
-type meter struct {
-	current, previous   int64
-	turnedAt, startedAt time.Duration
-}
-
-const meterPeriod = 250 * time.Millisecond
-
-func (m *meter) add(n int64, now time.Duration) {
-	switch elapsed := now - m.turnedAt; {
-	case elapsed >= 2*meterPeriod:
-		*m = meter{turnedAt: now}
-	case elapsed >= meterPeriod:
-		*m = meter{previous: m.current, turnedAt: m.turnedAt + meterPeriod, startedAt: m.startedAt}
-	}
-	m.current += n
-}
-
-func (m *meter) perSecond(now time.Duration) float64 {
-	m.add(0, now)
-	return float64(m.previous+m.current) / max(now-max(m.turnedAt-meterPeriod, m.startedAt), minReviewInterval).Seconds()
+	l.delay, l.reviewedAt, l.peak = f.delay, now, f.inFlight
 }

@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
 	"slices"
@@ -37,6 +38,7 @@ type line struct {
 
 type tenant struct {
 	id     uint64
+	lines  int
 	start  int64 // In the queue's virtual time.
 	served int64 // The virtual time among its lines.
 }
@@ -76,6 +78,19 @@ func (q *queue) find(c *Claim) (_ *line, t *tenant) {
 	return nil, t
 }
 
+// sharers is how many times the share of c's account fits into a budget, which is divided among tenants and then among their accounts.
+func (q *queue) sharers(c *Claim) int64 {
+	accounts, tenants := int64(1), 1.0
+	for _, l := range q.lines {
+		if l.tenant.id != c.Tenant {
+			tenants += 1 / float64(l.tenant.lines)
+		} else if l.account != c.account {
+			accounts++
+		}
+	}
+	return accounts * int64(math.Round(tenants))
+}
+
 // waitingForKeyOf counts the claims that wait with c's partition key.
 func (q *queue) waitingForKeyOf(c *Claim) int {
 	if l, _ := q.find(c); l != nil && l.byKey[c.Key] != nil {
@@ -92,6 +107,7 @@ func (q *queue) push(c *Claim) {
 	if l == nil {
 		l = &line{tenant: t, account: c.account, start: t.served, byKey: map[uint64]*keyQueue{}}
 		q.lines = append(q.lines, l)
+		t.lines++
 	}
 	k, known := l.byKey[c.Key]
 	if !known {
@@ -110,19 +126,33 @@ func (q *queue) push(c *Claim) {
 	q.bytes += c.windowCost()
 }
 
-// next returns the claim whose turn it is, among the lines whose first claims fit, or nil.
-func (q *queue) next(fits func(*Claim) bool) *Claim {
+// next returns the claim whose turn it is, among the lines that have one that fits, or nil.
+func (q *queue) next(fits func(*Claim) bool) (next *Claim) {
 	var best *line
 	for _, l := range q.lines {
-		earlier := best == nil || l.tenant.start < best.tenant.start || l.tenant == best.tenant && l.start < best.start
-		if earlier && fits(l.first()) {
-			best = l
+		if best != nil && l.tenant.start >= best.tenant.start && (l.tenant != best.tenant || l.start >= best.start) {
+			continue
+		}
+		if c := l.next(fits); c != nil {
+			best, next = l, c
 		}
 	}
-	if best == nil {
+	return next
+}
+
+// next returns the line's first claim if that fits. If it does not, and its key is hot, the next key's may pass it.
+func (l *line) next(fits func(*Claim) bool) *Claim {
+	if fits(l.first()) {
+		return l.first()
+	}
+	if l.turns[0].servedAt == never || len(l.turns) == 1 {
 		return nil
 	}
-	return best.first()
+	second := slices.MinFunc(l.turns[1:min(3, len(l.turns))], func(a, b *keyQueue) int { return cmp.Compare(a.rank(), b.rank()) })
+	if fits(second.claims[0]) {
+		return second.claims[0]
+	}
+	return nil
 }
 
 // take removes a claim that is to be served, and charges its tenant, its line and its key.
@@ -153,6 +183,7 @@ func (q *queue) remove(c *Claim) {
 	q.claims--
 	q.bytes -= c.windowCost()
 	if l.claims == 0 {
+		l.tenant.lines--
 		i := slices.Index(q.lines, l)
 		q.lines = slices.Delete(q.lines, i, i+1)
 	}

@@ -19,6 +19,9 @@ const (
 
 	// A window that knows its pace sends no request that has less than lastChance left, which would probably be served in vain.
 	lastChance = 4 * serviceTolerance
+
+	// A receipt costs two packets, so it is sent only for an answer of over receiptBytes, and only once in receiptInterval.
+	receiptBytes, receiptInterval = 8 << 10, minReviewInterval / 4
 )
 
 // Window is a router's credit for one class of one route. Each tenant may have that many bytes in flight.
@@ -31,8 +34,9 @@ type Window struct {
 	inFlight inFlight
 	queue    queue
 
-	arrived   int64         // Since the last report.
-	echoes    bool          // The grant has yet to be echoed.
+	arrived   int64 // Since the last report.
+	echoes    bool  // The grant has yet to be echoed.
+	echoedAt  time.Duration
 	roundTrip time.Duration // Of the latest answer.
 
 	pace pace
@@ -125,13 +129,27 @@ func (w *Window) MustAsk(c *Claim, now time.Duration) bool {
 
 // Report returns what to send with an admitted request.
 func (w *Window) Report(c *Claim, router uint32, now time.Duration) Demand {
-	const echoLife = 100 * time.Millisecond
 	d := Demand{Router: router, Arrived: w.arrived, InFlight: w.inFlight.bytes, Backlog: w.queue.bytes, Age: now - w.queue.oldest(nil, c.Since)}
-	if age := max(0, now-w.grantedAt); w.echoes && age < echoLife {
-		d.Echo = w.grant.after(age)
-	}
-	w.arrived, w.echoes = 0, false
+	d.Echo, w.arrived = w.takeEcho(now), 0
 	return d
+}
+
+func (w *Window) takeEcho(now time.Duration) (echo Grant) {
+	const echoLife = 100 * time.Millisecond
+	if age := max(0, now-w.grantedAt); w.echoes && age < echoLife {
+		echo, w.echoedAt = w.grant.after(age), now
+	}
+	w.echoes = false
+	return echo
+}
+
+// Receipt returns an echo to send by itself, or zero. It is for an answer of that length which no request follows.
+// An owner whose answers wait for its link would otherwise have to guess how fast they leave.
+func (w *Window) Receipt(answerBytes int, now time.Duration) Grant {
+	if answerBytes <= receiptBytes || !w.grant.queueing() || now-w.echoedAt < receiptInterval {
+		return 0
+	}
+	return w.takeEcho(now)
 }
 
 // Hear takes the grant that came with an answer. Direct says that the answer crossed the owner's link and no third node.
@@ -147,7 +165,7 @@ func (w *Window) Shut(now time.Duration) {
 }
 
 // IsDraining reports whether the owner has lately served a request, and said that others wait there.
-func (w *Window) IsDraining(now time.Duration) bool { return w.pace.isDraining(now) }
+func (w *Window) IsDraining(now time.Duration) bool { return w.pace.hasServedWithin(paceSpan, now) }
 
 // Leave takes a claim out of the window, or out of its queue.
 func (w *Window) Leave(c *Claim, served bool, now time.Duration) {

@@ -48,7 +48,8 @@ type world struct {
 	// detour is what a router's own machine adds to a packet's way. It may be nil.
 	detour func(router int) time.Duration
 
-	missIsAdmitted bool // A check has missed its bound, but by no more than the known issues say.
+	groupCommit bool          // A write that comes during a sync waits for the next.
+	syncFrom    time.Duration // When the latest sync begins.
 }
 
 type event struct {
@@ -93,6 +94,16 @@ func (w *world) sendBody(l *link, bytes int, arrive func()) {
 	} else {
 		w.send(l, bytes, func() { w.after(w.elsewhere(), arrive) })
 	}
+}
+
+func (w *world) syncTime() time.Duration {
+	if !w.groupCommit {
+		return w.sync
+	}
+	if w.syncFrom < w.now {
+		w.syncFrom = max(w.now, w.syncFrom+w.sync)
+	}
+	return w.syncFrom + w.sync - w.now
 }
 
 func (w *world) viaRouter(r *request, arrive func()) func() {
@@ -254,7 +265,7 @@ func (w *world) decided(r *request) {
 		})
 	case r.writes:
 		w.after(max(0, r.to.stalledUntil-w.now), func() {
-			w.sendBody(&w.out, 2*r.bytes, func() { w.after(w.sync+w.roundTrip/2, func() { w.serve(r, 0) }) })
+			w.sendBody(&w.out, 2*r.bytes, func() { w.after(w.syncTime()+w.roundTrip/2, func() { w.serve(r, 0) }) })
 		})
 	default:
 		w.after(20*time.Microsecond, func() { w.serve(r, r.bytes) })
@@ -279,6 +290,13 @@ func (w *world) answer(r *request, bytes int, then func()) {
 				next.expired++
 				next.end(false)
 			}
+		}
+		if receipt := r.window().Receipt(bytes, w.now); receipt != 0 {
+			w.send(&w.in, 0, w.viaRouter(r, func() {
+				w.budget.HearEcho(receipt, w.now)
+				w.send(&w.out, 0, func() {})
+				w.wakeOwner()
+			}))
 		}
 	}))
 }

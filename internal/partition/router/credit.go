@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"strake/internal/loop"
+	"strake/internal/partition"
 	"strake/internal/partition/credit"
 	"strake/internal/rpc"
 	"strake/internal/trace"
 	"strake/internal/wait"
+	"strake/internal/wire"
 )
 
 // A request is sent only once its route's window has room for it. This file drives credit.Window.
@@ -146,10 +148,17 @@ func (w *window) waitStage() trace.Stage {
 	return trace.Credit
 }
 
-func (w *window) wakeAndUnlock(now time.Duration) {
+// wake reports whether a request has been admitted. The caller holds the lock.
+func (w *window) wake(now time.Duration) (admitted bool) {
 	for c := w.credit.Next(now); c != nil; c = w.credit.Next(now) {
+		admitted = admitted || c.IsAdmitted()
 		c.Waiter.(*call).got(lacksTurn)
 	}
+	return admitted
+}
+
+func (w *window) wakeAndUnlock(now time.Duration) {
+	w.wake(now)
 	w.mu.Unlock()
 }
 
@@ -185,9 +194,16 @@ func (e *execution) hear(way *way, o *outcome) {
 func (e *execution) hearAndLeave(way *way, o *outcome) {
 	w := e.place.window
 	w.mu.Lock()
-	defer w.wakeAndUnlock(e.uptime)
 	if shut := e.hearLocked(way, o); !shut {
 		e.leaveLocked(o.err == nil || rpc.CodeOf(o.err) == rpc.Refused)
+	}
+	var receipt credit.Grant
+	if !w.wake(e.uptime) {
+		receipt = w.credit.Receipt(len(o.answer), e.uptime)
+	}
+	w.mu.Unlock()
+	if receipt != 0 {
+		way.send(partition.Receipt, 0, wire.AppendUint(nil, uint64(receipt)), nil, func(rpc.Reply, error) {})
 	}
 }
 

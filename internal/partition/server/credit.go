@@ -8,6 +8,7 @@ import (
 	"strake/internal/partition/server/creditor"
 	"strake/internal/rpc"
 	"strake/internal/trace"
+	"strake/internal/wire"
 )
 
 const (
@@ -31,6 +32,12 @@ func (s *Server) queues() (queues []partition.RangeQueue) {
 	}
 	s.saturated.Store(saturated)
 	return queues
+}
+
+func (s *Server) receiveReceipt(call rpc.Call, body []byte) {
+	request := wire.NewReader(body)
+	s.credit.HearEcho(credit.Grant(request.Uint()))
+	call.Reply(nil)
 }
 
 // awaitCredit has a job begin once it has credit. A sender that reports no demand takes none.

@@ -123,6 +123,13 @@ func (c *Creditor) Redeem(id partition.Reservation, claim *credit.Claim, demand 
 	return ok
 }
 
+// HearEcho takes a router's receipt.
+func (c *Creditor) HearEcho(echo credit.Grant) {
+	now := c.lock()
+	defer c.wakeAndUnlock(now)
+	c.budget.HearEcho(echo, now)
+}
+
 func (c *Creditor) Cancel(id partition.Reservation) {
 	now := c.lock()
 	defer c.wakeAndUnlock(now)
