@@ -34,6 +34,9 @@ var hardSeeds = map[string][]uint64{
 	"TestATenantGetsItsShareHoweverManyRangesAnotherHas": {53, 96, 138, 193, 194},
 	"TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt":   {19, 27, 186},
 
+	// Newcomers passed the oldest request, whenever its key shared a bucket with one in flight.
+	"TestWhatCannotBeServedInTimeIsRefusedAtOnce": {1007, 1065},
+
 	// Their crowds begin with uploads that are quick by chance.
 	"TestACrowdOfUploadsIsServedInTimeIfTheOwnersLinkHasRoom":         {34, 51, 98},
 	"TestNoUploadWaitsMuchLongerThanItsTurnHoweverManyShareItsRouter": {15, 26},

@@ -80,8 +80,8 @@ func (w *Window) TryEnter(c *Claim, now time.Duration) bool {
 	if !w.fits(c, now) {
 		return false
 	}
-	// It may pass only a request that waits for its own partition key, or small requests could starve a larger one.
-	if l, _ := w.queue.find(c); l != nil && (l.byKey[c.Key] != nil || !w.inFlight.hasKeyOf(l.first())) {
+	// It may pass only requests that may all wait for their own partition keys, or small requests could starve a larger one.
+	if l, _ := w.queue.find(c); l != nil && (l.byKey[c.Key] != nil || !w.inFlight.hasKeyOf(l.first()) || len(l.turns) > w.inFlight.keys) {
 		return false
 	}
 	w.admit(c, now)
