@@ -103,6 +103,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [admission](admission.md) | All work waits in one fair queue, and is let in a few milliseconds at a time. |
 | [credit](credit.md) | Owners grant routers what they drain, so that requests wait at front-ends and not in the network. |
 | [background-window](background-window.md) | Background transfers share one window, sized by the delay of pings, and logs are bounded by the time to cross the link. |
+| [credit-at-the-limits](credit-at-the-limits.md) | Limits double while nothing queues, jitter is told from a queue by the rate, and routers send receipts for long answers. |
 | [crowds-of-uploads](crowds-of-uploads.md) | A range with many uploads waiting admits more at a time, and a retry keeps its place. |
 | [whole-uploads](whole-uploads.md) | Long uploads begin one after another, and are refused only before their first chunk. |
 | [slow-clients](slow-clients.md) | A long transfer claims memory a part at a time, and each size of request has its own queue and room. |

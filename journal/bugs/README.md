@@ -150,7 +150,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [late-answer](late-answer.md) | A front-end that was short of processors or memory answered small requests after more than 10 s. | fixed |
 | [late-quota](late-quota.md) | A quota did not take hold, or lost its hold, while ranges changed hands. | fixed |
 | [many-nodes](many-nodes.md) | On 600 starved nodes, a small request was refused at every try for over 10 s. | fixed |
-| [uneven-credit](uneven-credit.md) | With hundreds of front-ends, an account gets less than its share of a saturated owner. | **a part is open** |
+| [uneven-credit](uneven-credit.md) | With hundreds of front-ends, an account gets less than its share of a saturated owner. | fixed |
+| [slow-syncs-starve-range](slow-syncs-starve-range.md) | A range served a few percent of its load once syncs took 0.1 s. | fixed |
 | [starved-upload](starved-upload.md) | In a crowd, an upload was refused for minutes while later ones were served. | fixed |
 | [narrowed-split](narrowed-split.md) | A surge's writes wait for over 10 s if its owner's link narrows during the split. | **a part is open** |
 | [format6-overload](format6-overload.md) | At format 6, an overloaded range serves little and keeps failing over. | fixed |

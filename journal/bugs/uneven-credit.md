@@ -1,5 +1,7 @@
 # uneven-credit: with hundreds of front-ends, an account gets less than its share of a saturated owner
 
+It is fixed: [a later entry](../credit-at-the-limits.md) has the changes, and what is left. The rest of this page is from before those.
+
 The tests of [credit's model](../credit.md) draw 12 shapes. Of 40, three give an account 21 to 26% of the owner's link, where it should have half and the test asks for 35%. All three have 300 routers or more, and links of 5 or 6 MB/s.
 On a fourth, with 40 routers, 30% of the requests that cannot be served in time are refused late.
 
@@ -83,9 +85,9 @@ Few routers send again soon enough to echo a grant, so the owner guesses how fas
 
 The owner would have to measure its link's rate, for which an echo lacks the time of its arrival. There was no time to change the protocol.
 
-## What the marks excuse
+## What the marks excused
 
-Every shape of the first 200 on which a test fails is marked, and always run. A mark excuses no more than this:
+Every shape of the first 200 on which a test failed was marked. They are still always run. A mark excused no more than this:
 
 | symptom | shapes of 200 | at worst |
 | --- | --- | --- |
