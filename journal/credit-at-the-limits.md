@@ -2,7 +2,7 @@
 
 ## The problem
 
-Credit's model had 38 marked cases, as [uneven-credit](bugs/uneven-credit.md). Three attempts had each mended some and broken others. [Slow syncs starved a range](bugs/slow-syncs-starve-range.md). And on 600 nodes the slowest requests of a surge waited for credit, also after the split.
+Credit's model had 39 marked cases, as [uneven-credit](bugs/uneven-credit.md). Three attempts had each mended some and broken others. [Slow syncs starved a range](bugs/slow-syncs-starve-range.md). And on 600 nodes the slowest requests of a surge waited for credit, also after the split.
 
 We traced the budget and the link's two queues, shape by shape. The cases had separate causes, and no new protocol was needed but for one message.
 
@@ -14,7 +14,7 @@ Each row was added to those above it, and tried on the marked shapes and twelve 
 | --- | --- | --- |
 | A limit grew by 15% a review once its unloaded delay was over its tolerance. | It doubles while the delay shows no queue. | Eight of nine shapes of jitter passed. Large writes overfilled the link, with waits of 0.9 s. |
 | A doubling is far too much where a few requests fill the link. | A budget leaps by at most what it has just carried in 25 ms. | With the next two rows, those waits fell to 0.35 to 0.56 s. |
-| At its least, a limit took its own queue for the unloaded delay, and doubled its target. | It excuses only the shortest delay of half a second, adds only its tolerance, and forgets that again. | No budget runs away, as one had to 3 MB and 1 s. |
+| At its least, a limit took its own queue for the unloaded delay, and doubled its target. | It accepts only the shortest delay of half a second, adds only its tolerance, and forgets that again. | No budget runs away, as one had to 3 MB and 1 s. |
 | When first windows flooded the link inward, answers were taken to stay in the network for seconds. | They leave at 1 MiB/s at least, and are charged 256 bytes besides their size, not 1,024. | The shares of 1 to 24% with small writes and hundreds of routers passed. |
 | A router with two answers a second forgot its owner's pace. | It keeps that through a pause of 3 s, and over 32 answers at least. | All five shapes with late refusals passed. |
 | With hundreds of routers hardly any grant was echoed, and the budget grew blind. | **A router sends a receipt** for an answer of over 8 KiB, if the owner has a queue and no request follows. | All shapes of large reads passed. |

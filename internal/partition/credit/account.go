@@ -16,8 +16,8 @@ const (
 	coldTolerance = 500 * time.Millisecond
 
 	// A write that comes during a sync waits for that one too. So if one that found no queue
-	// has been slow, twice as long is no sign of a queue either, up to maxExcused.
-	maxExcused = coldTolerance
+	// has been slow, twice as long is no sign of a queue either, up to maxAccepted.
+	maxAccepted = coldTolerance
 
 	// A router's report of its backlog counts for backlogLife, since its requests may all have timed out.
 	backlogLife = 2 * time.Second
@@ -182,7 +182,7 @@ func (a *Account) noteServed(c *Claim, replyBytes int, now time.Duration) {
 	a.delays += took
 	a.answers++
 	if c.isUnloaded {
-		a.limit.excused = max(a.limit.excused, min(2*took, maxExcused))
+		a.limit.accepted = max(a.limit.accepted, min(2*took, maxAccepted))
 	}
 	if a.limit.isDue(now) {
 		before := a.limit.bytes

@@ -26,7 +26,7 @@ type limit struct {
 
 	delay    time.Duration // At the last review.
 	unloaded time.Duration // The least that it has been.
-	excused  time.Duration // It has been this long with little in flight. That fades once the delay is longer, or far shorter.
+	accepted time.Duration // It has been this long with little in flight. That fades once the delay is longer, or far shorter.
 
 	leastFrom    time.Duration // Since when the limit has been at its least.
 	delayAtLeast time.Duration // The shortest since then.
@@ -50,7 +50,7 @@ func newLimit(tolerance time.Duration, most int64) limit {
 }
 
 // usual is the longest delay that is no sign of a queue.
-func (l *limit) usual() time.Duration { return max(l.unloaded, l.excused) }
+func (l *limit) usual() time.Duration { return max(l.unloaded, l.accepted) }
 
 func (l *limit) target() time.Duration { return l.usual() + max(l.unloaded, l.tolerance) }
 
@@ -65,11 +65,11 @@ func (l *limit) learn(delay, now time.Duration) {
 	if l.bytes > l.least || now < l.settledAt {
 		l.leastFrom, l.delayAtLeast = now, math.MaxInt64
 	} else if now-l.leastFrom >= leastSpan {
-		l.excused, l.leastFrom, l.delayAtLeast = l.delayAtLeast, now, math.MaxInt64
+		l.accepted, l.leastFrom, l.delayAtLeast = l.delayAtLeast, now, math.MaxInt64
 	}
-	l.excused = min(l.excused, 2*delay)
-	if delay > l.excused {
-		l.excused -= l.excused / fadeDivisor
+	l.accepted = min(l.accepted, 2*delay)
+	if delay > l.accepted {
+		l.accepted -= l.accepted / fadeDivisor
 	}
 }
 
