@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"strake/internal/admission"
 	"strake/internal/disk"
 	"strake/internal/rpc"
 )
@@ -52,13 +53,7 @@ func (w *fileWriter) queueLocked(a pendingAppend, blocks []byte) error {
 // drainQueue is a replica's one writer, for as long as it has appends in flight.
 func (w *fileWriter) drainQueue(ctx context.Context, r *replica) {
 	for more := true; more; {
-		w.table.mu.Lock()
-		count := groupSize(r.queue)
-		group := r.queue[:count]
-		r.queue = append([]pendingAppend(nil), r.queue[count:]...)
-		w.table.mu.Unlock()
-
-		err := w.writeGroup(ctx, r, group)
+		group, err := w.writeNextGroup(ctx, r)
 
 		w.table.mu.Lock()
 		if err != nil {
@@ -79,6 +74,27 @@ func (w *fileWriter) drainQueue(ctx context.Context, r *replica) {
 	}
 }
 
+// writeNextGroup takes the group from r's queue only once it may be written, so that what comes meanwhile shares its sync.
+func (w *fileWriter) writeNextGroup(ctx context.Context, r *replica) (group []pendingAppend, err error) {
+	w.table.mu.Lock()
+	small := r.queue[0].class == admission.Command
+	w.table.mu.Unlock()
+	if turns := &w.io.scheduler.BlobTurns; small {
+		if err := turns.Take(ctx); err != nil {
+			return nil, err
+		}
+		defer func() { turns.Release(groupBytes(group)) }()
+	}
+	w.table.mu.Lock()
+	count := groupSize(r.queue)
+	group = r.queue[:count]
+	r.queue = append([]pendingAppend(nil), r.queue[count:]...)
+	w.table.mu.Unlock()
+	return group, w.writeGroup(ctx, r, group)
+}
+
+func groupBytes(group []pendingAppend) int64 { return group[len(group)-1].end() - group[0].offset }
+
 // groupSize is how many of the waiting appends share the next sync.
 func groupSize(queue []pendingAppend) (count int) {
 	for size := int64(0); count < len(queue) && size < maxUnsyncedBytes; count++ {
@@ -95,7 +111,7 @@ func (w *fileWriter) writeGroup(ctx context.Context, r *replica, group []pending
 		class, parts[i] = min(class, a.class), a.blocks
 		p.fromReserve = p.fromReserve && a.fromReserve
 	}
-	if err := w.space.check(p, group[len(group)-1].end()-group[0].offset); err != nil {
+	if err := w.space.check(p, groupBytes(group)); err != nil {
 		return err
 	}
 	return w.io.writeFile(ctx, access{class, throughCache}, r.file, group[0].offset, parts...)

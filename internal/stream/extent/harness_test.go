@@ -35,6 +35,7 @@ type rig struct {
 	endpoint *rpc.Endpoint
 	random   *rand.Rand
 	limits   Limits
+	wrap     func(disk.FS) disk.FS // If it is set, the next start puts it between the node and the disk.
 	node     *Node
 	stop     func() // Stops the node, if it runs, with the power still on.
 
@@ -78,6 +79,9 @@ func (r *rig) start() {
 	r.t.Helper()
 	tree, err := r.disk.Mount()
 	r.ok(err)
+	if r.wrap != nil {
+		tree = r.wrap(tree)
+	}
 	node, err := Open(Config{Self: r.self, Disks: []Disk{{FS: tree}}, Endpoint: r.endpoint, Leader: r, Log: quiet, ProcessIncarnation: r.random.Uint64(), Limits: r.limits})
 	r.ok(err)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -235,6 +235,7 @@ func (w *journalWriter) succeed(g *groupCommit) {
 	start, gathered := w.journal.Finish(w.write), w.gathered
 	took := time.Since(w.began)
 	w.scheduler.NoteSync(took)
+	w.scheduler.BlobTurns.NoteSync(took, gathered)
 	w.table.mu.Lock()
 	w.syncsByTime[traffic.LatencyBucket(took)]++
 	w.syncTime += took

@@ -3,7 +3,8 @@
 // A disk serves what it has been given in no useful order, so the only way to keep a log's sync
 // from waiting is to give the disk little else at a time. The journal never asks for a turn. Other
 // work is cut into steps, which wait in a fair queue until the bytes in flight are within a budget.
-// The budget follows from how long the journal's syncs take on this disk (budget.go).
+// The budget follows from how long the journal's syncs take on this disk (budget.go). Small blobs are not held
+// to it, but take turns among themselves (blob_turns.go).
 //
 // Invariants:
 //  1. Work waits only while other work is in flight, or the journal is in use.
@@ -44,6 +45,8 @@ func elastic(class admission.Class) bool { return class > admission.Flush }
 
 // Scheduler may be used concurrently.
 type Scheduler struct {
+	BlobTurns BlobTurns // Small blobs take one before they Run.
+
 	mu             sync.Mutex
 	queue          admission.Queue[chan struct{}]
 	budget         budget
@@ -218,5 +221,7 @@ type Stats struct {
 func (s *Scheduler) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Stats{BudgetBytes: s.budget.bytes, Waited: s.waited}
+	stats := Stats{BudgetBytes: s.budget.bytes, Waited: s.waited}
+	stats.Waited[admission.Command] += s.BlobTurns.Waited()
+	return stats
 }
