@@ -43,6 +43,10 @@ func Open(config Config, replayer Replayer) (*Journal, error) {
 		return nil, err
 	}
 	j := &Journal{config: config, needsTending: wait.NewSignal(), rolledAt: time.Now(), segmentBytes: config.MinSegmentBytes, retained: map[uint64]*segment{}}
+	j.syncCostBytes = firstSyncCostBytes
+	if disk.KeepsNoJournal(config.FS) {
+		j.syncCostBytes = unjournaledSyncCostBytes
+	}
 	r := replay{to: replayer}
 	for _, file := range files {
 		if err := j.recoverSegment(file, &r); err != nil {
