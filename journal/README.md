@@ -42,6 +42,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [disk-scheduler](disk-scheduler.md) | One scheduler for each disk admits background work within a budget, which it finds by pausing to see how quick syncs can be. |
 | [swamped-disks](swamped-disks.md) | The slowest writes come in a few seconds in which the disk falls behind. Delaying blobs did not help, and group commits are now larger while disks are slow. |
 | [slow-spells](slow-spells.md) | A slow spell of the disk costs 2 ns for each new byte. Sharing syncs and writing blocks ahead do not cure that. |
+| [blob-turns](blob-turns.md) | Small blobs are written one file at a time while they delay the journal. What each byte and request of the disk goes on. |
 | [freeing-segments](freeing-segments.md) | Removed segments are freed in steps, each with a sync, without which the steps did harm. |
 | [direct-reads](direct-reads.md) | Cold blocks are read past the page cache, in batches, with no thread waiting. |
 
