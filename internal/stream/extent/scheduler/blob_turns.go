@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// The turns double for each patience that the oldest write has waited. So small blobs lose at
-	// most a few of these, however many the disk needs at once, and whichever of them hangs.
-	patience = 12 * time.Millisecond
+	// The turns double for each doublingWait that the oldest write has waited. So small blobs lose at
+	// most a few of those, however many the disk needs at once, and whichever of them hangs.
+	doublingWait = 12 * time.Millisecond
 
 	// Small blobs give way only while they bring no more than this many times the journal's bytes.
 	// Beyond that, those who wait for the journal are mostly the blobs' own writers.
@@ -83,7 +83,7 @@ func (t *BlobTurns) Take(ctx context.Context) error {
 	w := &blobWrite{now, make(chan struct{})}
 	t.waiting = append(t.waiting, w)
 	defer func() { t.waited += time.Since(now) }()
-	doubled := time.NewTicker(patience)
+	doubled := time.NewTicker(doublingWait)
 	defer doubled.Stop()
 	for t.grant(); slices.Contains(t.waiting, w); t.grant() {
 		if ctx.Err() != nil {
@@ -135,6 +135,6 @@ func (t *BlobTurns) grant() {
 func (t *BlobTurns) admits(since, now time.Time) bool {
 	delaysJournal := t.crowded > allowedFactor*t.alone+allowedDelay.Seconds()
 	journalMatters := now.Sub(t.syncedAt) < idleAfter && t.blobBytes <= maxBlobsOverJournal*t.journalBytes
-	doublings := uint(now.Sub(since) / patience)
+	doublings := uint(now.Sub(since) / doublingWait)
 	return !delaysJournal || !journalMatters || t.taken>>doublings == 0
 }

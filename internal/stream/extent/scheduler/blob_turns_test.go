@@ -37,7 +37,7 @@ func TestTurnsDoubleWhileNoWriteEnds(t *testing.T) {
 			if synctest.Wait(); begun.Load() != want {
 				t.Errorf("%d more writes have begun, want %d", begun.Load(), want)
 			}
-			time.Sleep(patience)
+			time.Sleep(doublingWait)
 		}
 	})
 }
