@@ -7,9 +7,11 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -34,21 +36,41 @@ func pointsIntoLogs(t *testing.T, c *cluster.Cluster) error {
 	return errors.New("no table points into a log")
 }
 
+// upserter does without the SDK, which under the race detector takes as long over a large entity as all the nodes together.
+func upserter(t *testing.T, clients cluster.Clients, table string) func(key, entity string) error {
+	signed := must.Get(clients.Tables.NewClient(table).GetTableSASURL(aztables.SASPermissions{Add: true, Update: true}, time.Now().Add(-time.Hour), time.Now().Add(time.Hour)))
+	endpoint, signature, _ := strings.Cut(signed, table+"?")
+	address := strings.TrimSuffix(endpoint, "/") + "/" + table
+	return func(key, entity string) error {
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPatch, address+"("+key+")?"+signature, strings.NewReader(entity)))
+		request.Header.Set("Content-Type", "application/json")
+		response, err := clients.HTTP.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusNoContent {
+			return fmt.Errorf("a write got %s", response.Status)
+		}
+		return nil
+	}
+}
+
 func TestEntitiesThatWereLeftInTheLogAreVerifiedAndRestored(t *testing.T) {
 	source, target, place := start(t, "--memory", "8GiB"), start(t), t.TempDir()
 	clients := source.Clients()
 	must.Get(clients.Tables.CreateTable(t.Context(), "Parcels", nil))
 	must.Succeed(t, source.Admin.ScatterAt(t.Context(), [][]byte{[]byte(source.Account + "/table/")}))
 	const atOnce = 32 // So that slow answers do not lower the rate.
-	table, pace, written := clients.Tables.NewClient("Parcels"), rate.NewLimiter(120, atOnce), 0
+	upsert, pace, written := upserter(t, clients, "Parcels"), rate.NewLimiter(120, atOnce), 0
+	padding := fmt.Sprintf(`"A":"%030000d","B":"%030000d"`, 0, 0) // It makes the log busy, and is packed to nothing.
 	source.Await("a flush under a heavy load", func() error {
 		var writes errgroup.Group
 		writes.SetLimit(atOnce)
 		for began := time.Now(); time.Since(began) < time.Second && pace.Wait(t.Context()) == nil; written++ {
-			// The padding makes the log busy, and is packed to nothing.
-			entity := fmt.Appendf(nil, `{"PartitionKey":"depot%d","RowKey":"%d","Scan":%q,"A":"%030000d","B":"%030000d"}`,
-				written%7, written, base64.StdEncoding.EncodeToString(noise(600)), 0, 0)
-			writes.Go(func() error { _, err := table.UpsertEntity(t.Context(), entity, nil); return err })
+			key := fmt.Sprintf("PartitionKey='depot%d',RowKey='%d'", written%7, written)
+			entity := `{"Scan":"` + base64.StdEncoding.EncodeToString(noise(600)) + `",` + padding + "}"
+			writes.Go(func() error { return upsert(key, entity) })
 		}
 		return errors.Join(writes.Wait(), pointsIntoLogs(t, source))
 	})
