@@ -91,3 +91,23 @@ With an interrupted creation forced wherever most coordinators are wiped, 45 oth
 
 The tests of memory peaked at 243 MiB of 256, and at 120 of 128 twice. The first was 243 in an earlier run too, since the collector lets the heap grow to its limit of 212 MiB and the program's own pages are the rest.
 So that margin is the design's, and is not chance. The spread at 128 MiB, where earlier runs had 115 and 116, has not been measured.
+
+## A third search
+
+Four more whole runs failed two tests, and both faults were the product's: [a day of retention](bugs/retention-shows-extra-day.md), and [a command that news overtook](bugs/news-fails-command.md).
+
+Tests now log their margins with `margin.Note`, and the runner names those that have used three quarters of a limit. That covers the limits on memory, the gaps of the fault tests and of upgrades, and the thinnest margins above. It does not cover the other comparisons, which the overlay still has to find.
+
+Both failures needed one process to be late by some tens of milliseconds. Starving the machine does that at the price of its processors, so this search also stopped each process of a test, about twice in five seconds, for up to 250 ms. A script outside the source sent the signals.
+
+| what was run, on four cores | result |
+| --- | --- |
+| the 108 tests that were new since 39258d5f, but for the dearest of upgrades and of blobs in steps, eight times each, with a budget of eight cores | None of 864 runs failed. |
+| 240 tests of real clusters, once each, with those stops and the same budget | Two failed, both for want of processor time. |
+
+- **`TestEntitiesThatWereLeftInTheLogAreVerifiedAndRestored`** could not reach the rate that its case needs, for the fourth time. That took a whole core, half of it for the SDK's JSON and for padding under the race detector. It now sends the same entities by plain HTTP. With two copies on one core the old form failed twice and the new one passed twice.
+- **`TestDemo`** took over 90 s to prepare what takes 6 s alone. It was not changed.
+- **The tests of memory** had less room than we thought: on busy cores the largest batches took 122 to 135 MiB of 128. [Ten of those MiB](bugs/memory.md#pages-that-only-the-start-touched) were pages that only the start had touched.
+- **`TestARenameIsFinishedAfterItsFrontendIsKilled`** waits 10 to 20 s for the rename's locks to lapse and for a front-end to look. The rest is about 45 s of processor time under the race detector, so it fails if it gets under 0.6 cores for over a minute. We suspected the test's own listings, but a profile gives them about an eighth, and no part of the product more. It was not changed.
+
+As an ordinary user with an empty home, in a fresh clone, the runner fetched the modules and built the earlier releases by itself. The 260 tests of the packages that use limits, priorities, owners or `/proc` then passed, but for one that needed a module while we had cut the network off. It passed once it had that.

@@ -15,3 +15,9 @@ The count of days leaves out a minute, which is more than a timer starts late. W
 ## Tests
 
 `TestATimersLateStartAddsNoDayOfRetention`. `TestProtection` is unchanged.
+
+## A second reading
+
+The log shows two entries, of which the first is marked as deleted. The listing's order and its marks depend on no time, so the days are what is left. A timer starts late by about a heartbeat's round trip, which a busy machine makes longer than the test's two requests.
+
+Of the other timers, only a lease that is breaking shows what is left of it. `x-ms-lease-time` is a second more than was asked for if that round trip takes over half a second. That is right, since the client must wait so long, and no test of a real cluster compares it.
