@@ -47,6 +47,22 @@ func TestARangeThatHasJustMovedLeavesAnOwnerThatServesLittleThoughItAnswersProbe
 	}
 }
 
+// A split that needs no flush ends even there, so the range may leave in parts.
+func TestAllIsSoonServedThoughARangeThatCanBeSplitMeetsTwoOwnersThatServeLittle(t *testing.T) {
+	withQueues(t, 8, func(c *cluster) {
+		c.offer(capacity/4, "k", 200)
+		first := c.rangeAt("k")
+		c.with(func() { c.capacity = func(string) float64 { return capacity / 40 } })
+		c.awaitDeparture(1500*time.Millisecond, first)
+		c.limit(capacity/40, first.Owner.ID, c.rangeAt("k").Owner.ID)
+		c.eventually(2750*time.Millisecond, "all is served", c.serves(capacity/4))
+		changes := c.changes()
+		if time.Sleep(5 * time.Second); c.changes() != changes || changes > 3 {
+			c.t.Errorf("%d changes were followed by more: %+v", changes, c.status().Events)
+		}
+	})
+}
+
 func TestARangeThatEveryOwnerServesLittleOfSoonRests(t *testing.T) {
 	withQueues(t, 12, func(c *cluster) {
 		c.offer(capacity/4, "k", 1)

@@ -205,6 +205,7 @@ func TestTheRangesOfASurgeAreMergedOnceItHasPassed(t *testing.T) {
 	})
 }
 
+// A split that shares its log stops its range at once, and so no report comes meanwhile.
 func TestASplitWhoseOwnerSaturatesMeanwhileGivesEachPartAServer(t *testing.T) {
 	withQueuesAt(t, flushingSplits, 24, func(c *cluster) {
 		c.with(func() {
