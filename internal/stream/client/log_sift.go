@@ -74,14 +74,17 @@ func (f *sifting) readPart(s *Set, id stream.ExtentID, offset int64, limit func(
 	return part, err
 }
 
-// sifters returns the holders of an extent in the order of asking. There are none if this node is one.
+// sifters returns the holders of an extent in the order of asking. This node comes first if it is one, and
+// otherwise the writer's own node comes last, since that is likely to be busy.
 func sifters(s *Set, extent stream.Extent) []replica {
 	known := s.client.locations.get(extent.ID)
-	if known == nil || len(known.replicas) < stream.Replicas || known.replicas[len(known.replicas)-1].peer.Local() {
+	if known == nil || len(known.replicas) < stream.Replicas {
 		return nil
 	}
-	order := slices.Clone(known.replicas) // The writer's own node, which is likely to be busy, comes last.
-	if s.owner.Set%2 == 0 {
+	order := slices.Clone(known.replicas)
+	if order[len(order)-1].peer.Local() {
+		slices.Reverse(order)
+	} else if s.owner.Set%2 == 0 {
 		order[0], order[1] = order[1], order[0]
 	}
 	sortByHealth(order, s.client.uptime())
