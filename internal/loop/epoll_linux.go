@@ -250,7 +250,13 @@ func (e *Epoll) deliver(count int, began time.Time) (any bool) {
 	return any
 }
 
-// rest leaves the alarm alone unless it would be late, since a sleep seldom lasts until then.
+// alarmWillDo reports whether an alarm that is so far ahead may be left for a sleep that is to end by wanted.
+// One that is early does no harm until a sleep may last that long. Setting it then costs a tenth of waking for nothing.
+func alarmWillDo(ahead, wanted, meanSleep time.Duration) bool {
+	const longSleeps = 4
+	return ahead > 0 && ahead <= wanted && ahead >= min(wanted/2, longSleeps*meanSleep)
+}
+
 func (e *Epoll) rest(now, until time.Time) (sleep bool) {
 	latest := now.Add(IdlePollInterval)
 	e.quiet = now.Sub(e.heardAt) < maxQuietSleep && e.mayKeepProcessor() && !e.parking.isLightlyLoaded()
@@ -264,7 +270,7 @@ func (e *Epoll) rest(now, until time.Time) (sleep bool) {
 	if until.IsZero() || until.After(latest) {
 		until = latest
 	}
-	if !e.alarmAt.After(now) || until.Before(e.alarmAt) {
+	if !alarmWillDo(e.alarmAt.Sub(now), until.Sub(now), e.parking.meanSleep) {
 		e.alarmAt = until
 		setTimerFD(e.alarm, time.Until(until))
 	}
