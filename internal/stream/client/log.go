@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/loop"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/stamps"
@@ -30,21 +31,21 @@ type Log struct {
 	secured          wait.Signal // Wakes Secure.
 	confirmer        confirmer
 	replicaWaits     gatheringWait
+	announcer        loop.Task    // It runs announceIfIdle.
 	diskTime         atomic.Int64 // See DiskTime.
 
 	// Only the task that sends rounds touches these.
 	recycled []byte // The memory that filling will use next.
 	watched  bool   // It is in rounds.watched.
 
-	mu         wait.SpinMutex
-	onDurable  func(through uint64)
-	closed     bool
-	last       uint64   // Of the records taken.
-	durable    uint64   // Every record up to this one is on three replicas.
-	filling    []byte   // The batch being filled, or empty.
-	batches    []*batch // Cut and not yet durable, oldest first.
-	scheduled  bool     // It is waiting for the next round.
-	announcing bool     // A call to announceIfIdle is due.
+	mu        wait.SpinMutex
+	onDurable func(through uint64)
+	closed    bool
+	last      uint64   // Of the records taken.
+	durable   uint64   // Every record up to this one is on three replicas.
+	filling   []byte   // The batch being filled, or empty.
+	batches   []*batch // Cut and not yet durable, oldest first.
+	scheduled bool     // It is waiting for the next round.
 
 	open    []*logExtent // In order of preference.
 	tail    *logExtent   // The one of them that is being appended to. Nil if there is none.

@@ -14,23 +14,20 @@ const announceAfter = 50 * time.Millisecond
 // writes a second, announcing each of them would double a log's calls.
 const lazyAnnounceInterval = time.Second
 
+// announceSoonLocked puts off any announcement that is pending, since the append that has just ended has made it.
 func (l *Log) announceSoonLocked() {
-	if l.announcing {
-		return
-	}
-	l.announcing = true
+	after := announceAfter
 	if l.set.client.racksToSpare.Load() {
-		time.AfterFunc(lazyAnnounceInterval+wait.UntilTick(lazyAnnounceInterval), l.announceIfIdle)
-	} else {
-		time.AfterFunc(announceAfter, l.announceIfIdle)
+		after = lazyAnnounceInterval + wait.UntilTick(lazyAnnounceInterval)
 	}
+	l.announcer.StopTimer()
+	l.announcer.WakeBy(time.Now().Add(after))
 }
 
 // announceIfIdle tells the replicas that they hold nothing unacknowledged, so that a next owner can
 // serve what it replays even if it cannot write.
-func (l *Log) announceIfIdle() {
+func (l *Log) announceIfIdle(time.Time) {
 	l.mu.Lock()
-	l.announcing = false
 	var behind []*logExtent
 	for _, e := range l.open {
 		if !l.closed && l.durable == l.last && e.announced < e.acknowledged {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"strake/internal/loop"
 	"strake/internal/stream"
 	"strake/internal/wait"
 )
@@ -19,6 +20,7 @@ const failuresPerWarning = 100
 // depends on them may be shown, and the log may only be asked who owns the set.
 func (s *Set) ReplayLog(after uint64, apply func(record []byte) error) (_ *Log, unconfirmed [][]byte, err error) {
 	l := &Log{set: s, allocationWanted: wait.NewSignal(), allocating: wait.NewSlots(1), secured: wait.NewSignal(), stuckAt: time.Now()}
+	l.announcer.Init(s.client.config.Endpoint.Loops(), loop.Commit, loop.Func(l.announceIfIdle))
 	l.onDurable = func(uint64) { l.secured.Notify() }
 	r := newReplay(s, after, apply)
 	if s.firstLog != nil {

@@ -92,6 +92,7 @@ func (c *Client) advanceRounds(now time.Time) {
 	if !rs.running.Load() {
 		return
 	}
+	rs.task.StopTimer() // It is set again below if need be. One that was left would wake the process for nothing.
 	if logs := rs.takeIfDue(now, time.Duration(c.diskTime.usual.Load())); len(logs) > 0 {
 		rs.latest, rs.sentAt = c.sendRound(logs), now
 		clear(logs)
@@ -138,14 +139,21 @@ func (c *Client) sendRound(logs []*Log) *round {
 // watchLogs has the logs look for late appends, if it is time, and forgets those that have none in flight.
 func (c *Client) watchLogs(now time.Time) {
 	rs, delay, uptime := &c.rounds, c.appendTime.hedgeDelay(), c.uptime()
-	if uptime-rs.lookedAt >= delay/looksPerDelay {
+	switch {
+	case uptime-rs.lookedAt >= delay/looksPerDelay:
 		rs.lookedAt = uptime
-		rs.watched = slices.DeleteFunc(rs.watched, func(l *Log) bool {
-			l.watched = l.watch(delay, uptime)
-			return !l.watched
-		})
+		rs.keepWatching(func(l *Log) bool { return l.watch(delay, uptime) })
+	case rs.latest.outstanding.Load() == 0:
+		rs.keepWatching((*Log).isWaiting)
 	}
 	if len(rs.watched) > 0 {
 		rs.task.WakeBy(now.Add(rs.lookedAt + delay/looksPerDelay - uptime))
 	}
+}
+
+func (rs *rounds) keepWatching(keep func(*Log) bool) {
+	rs.watched = slices.DeleteFunc(rs.watched, func(l *Log) bool {
+		l.watched = keep(l)
+		return !l.watched
+	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -53,6 +54,44 @@ func TestRoundsAreFewerWhileEveryDiskIsSlowAndNoLonger(t *testing.T) {
 		// An append waits for between one sync and two.
 		if slow, quick := roundsIn100ms(8*time.Millisecond), roundsIn100ms(syncLatency); slow < 20 || slow > 50 || quick < 190 {
 			c.Errorf("%d rounds left while syncs were slow, and %d afterwards", slow, quick)
+		}
+	})
+}
+
+// Each look for late appends wakes the process, which under a light load costs as much as a message does.
+func TestALogIsNotWatchedOnceItsAppendsAreDurable(t *testing.T) {
+	withCrowd(t, 1, 1, func(c *crowd) {
+		o := c.owners[0]
+		time.Sleep(time.Second)
+		o.sent = o.log.Append(nil, []byte("record"))
+		for o.durable.Load() < o.sent {
+			time.Sleep(hopLatency)
+		}
+		synctest.Wait()
+		if o.log.watched {
+			c.Error("the log is still watched")
+		}
+	})
+}
+
+func TestALogMakesNoCallToAnnounceWhatItsNextAppendWill(t *testing.T) {
+	withCrowd(t, 1, 1, func(c *crowd) {
+		o := c.owners[0]
+		isAnnounced := func() bool {
+			o.log.mu.Lock()
+			defer o.log.mu.Unlock()
+			return o.log.tail.announced == o.log.tail.acknowledged
+		}
+		for i := range 10 {
+			o.sent = o.log.Append(nil, []byte("record"))
+			time.Sleep(announceAfter * 2 / 3)
+			if o.durable.Load() < o.sent || isAnnounced() {
+				c.Fatalf("record %d is not durable, or has been announced by a call of its own", i)
+			}
+		}
+		time.Sleep(announceAfter / 2)
+		if !isAnnounced() {
+			c.Error("the last record has not been announced")
 		}
 	})
 }

@@ -40,6 +40,13 @@ func (l *Log) Waited() time.Duration {
 	return l.set.client.uptime() - l.batches[0].sentAt
 }
 
+// isWaiting reports whether any record that has been through a round is not yet durable.
+func (l *Log) isWaiting() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.closed && len(l.batches) > 0
+}
+
 // watch looks for late appends, and reports whether any record is still waiting.
 func (l *Log) watch(delay, now time.Duration) (waiting bool) {
 	l.mu.Lock()
