@@ -58,6 +58,11 @@ func (l *location) suspectUntil() (until time.Duration) {
 	return until
 }
 
+// answersPromptly reports whether all of an extent's nodes are sound at present, though some may be avoided for having been late.
+func (l *location) answersPromptly(now time.Duration) bool {
+	return l.suspectUntil() <= now+health.MaxEjection
+}
+
 // overdueNodes lists those of an extent's nodes that somebody is still waiting for.
 func (l *location) overdueNodes() (nodes []string) {
 	for _, replica := range l.replicas {
