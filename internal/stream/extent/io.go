@@ -155,6 +155,9 @@ func (o *replicaIO) readJournal(how access, dst []byte, places []journal.Place) 
 		count, size := journal.NextRun(places)
 		if class == admission.Scrub && o.journal.IsRetained(places[0].Segment) { // It has time, and the gaps would be many times its rate.
 			count, size = 1, places[0].Size
+			if !o.life.sleep(scrubTime(max(0, scrubReadCostBytes-size))) { // The caller has rested for the bytes themselves.
+				return errClosed
+			}
 		}
 		if err := o.scheduler.Run(o.life.ctx, class, 0, func(_, _ int64) error { return read(dst[:size], places[:count], 1) }); err != nil {
 			return err

@@ -1,10 +1,13 @@
 package extent
 
 import (
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"strake/internal/disk"
 	"strake/internal/stream"
 )
 
@@ -29,6 +32,51 @@ func TestTheScrubFindsDamageInARetainedLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+// countingDisk counts the direct reads of the files that are opened through it.
+type countingDisk struct {
+	disk.FS
+	reads *atomic.Int64
+}
+
+func (d countingDisk) Open(name string) (disk.File, error) {
+	file, err := d.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return countingFile{file, d.reads}, nil
+}
+
+type countingFile struct {
+	disk.File
+	reads *atomic.Int64
+}
+
+func (f countingFile) ReadDirect(p []byte, offset int64, done func(error)) bool {
+	f.reads.Add(1)
+	return f.File.ReadDirect(p, offset, done)
+}
+
+func TestTheScrubOfARetainedLogMakesFewRequestsASecond(t *testing.T) {
+	withRetention(t, 1, func(r *rig, want logs) {
+		const appends = 500
+		var reads atomic.Int64
+		r.stop()
+		r.limits.JournalBytes, r.wrap = 64<<20, func(tree disk.FS) disk.FS { return countingDisk{tree, &reads} }
+		r.start()
+		r.create(stream.Log, 1)
+		r.seal(1, len(r.grow(1, nil, slices.Repeat([]int{3000}, appends)...)))
+		var all, most int64
+		for range (firstScrubAfter + 10*time.Second) / time.Second {
+			time.Sleep(time.Second)
+			inSecond := reads.Swap(0)
+			all, most = all+inSecond, max(most, inSecond)
+		}
+		if limit := int64(2 * scrubBytesPerSecond / scrubReadCostBytes); all < appends/2 || most > limit {
+			t.Errorf("the scrub made %d reads, and %d in one second; want most of its %d appends, and at most %d", all, most, appends, limit)
+		}
+	})
 }
 
 func TestARetainedSegmentThatVanishesIsNoticed(t *testing.T) {

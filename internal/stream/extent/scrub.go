@@ -16,6 +16,7 @@ const (
 	// The rate says how often everything is read, and is no protection for the disk: the scheduler is that.
 	scrubBytesPerSecond = 4 << 20
 	scrubFileCostBytes  = 64 << 10 // What opening a replica counts as.
+	scrubReadCostBytes  = 32 << 10 // The least that a read counts as. A retained log takes one for each append.
 	firstScrubAfter     = 30 * time.Second
 	restBetweenScrubs   = time.Minute
 
