@@ -206,10 +206,10 @@ func (n *node) serveRanges() {
 	partition.Open.Serve(n.endpoint, func(_ context.Context, request partition.OpenRequest) (rpc.None, error) {
 		return rpc.None{}, n.open(request.Range.Assignment())
 	})
-	partition.Yield.Serve(n.endpoint, func(_ context.Context, order partition.Order) (*stream.CommitRequest, error) {
+	partition.Yield.Serve(n.endpoint, func(_ context.Context, order partition.Order) (*partition.Yielded, error) {
 		n.set(order.Assignment, 0)
 		const afterAll = 1 << 30
-		return &stream.CommitRequest{Owner: ownerOf(order.Assignment), Sequence: afterAll, Release: true}, nil
+		return &partition.Yielded{CommitRequest: stream.CommitRequest{Owner: ownerOf(order.Assignment), Sequence: afterAll, Release: true}}, nil
 	})
 }
 
