@@ -124,6 +124,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [capacity](capacity.md) | Load goes to only as many servers as it needs, by their measured capacity; a node on a crowded machine keeps to the processors that it needs; no relays. **Partly replaced** by [gathering](gathering.md). |
 | [gathering](gathering.md) | A large cluster's load goes to an eighth of its servers, and is moved there slowly if it lies on more. |
 | [hot-depot](hot-depot.md) | An owner finds a surge from how late its requests come, so its split is decided in a tenth of a second. |
+| [trial-moves](trial-moves.md) | A range that some server is known to carry tries another owner as soon as its queue lasts. |
 | [surge-placement](surge-placement.md) | A surge's parts go to nodes that do nothing else; the lab's results on 40 and 200 nodes. |
 | [budget-for-changes](budget-for-changes.md) | Optional changes have a budget, a move stops its range for no commit, and all of a surge's ranges are split at once. |
 | [range-map](range-map.md) | The map travels in pieces, the one that a request awaits first, and load splits only at short keys. |

@@ -46,3 +46,12 @@ These are with a split that still flushes, and four seeds each.
 | after | 0.11 to 0.20, in two | 0.65 to 1.07 | 86,000, 101,000, 72,000 and 81,000 |
 
 The first row had 7 s of calm and the second 12. Most of what the decision gained was lost again, since the flush then ran while the link was fullest.
+
+With [a split that flushes nothing](shared-logs.md) as well, three seeds had parts that served after 0.43 to 0.80 s, and 58,000, 68,000 and 50,000 late requests.
+The first form of that split sent every part a stub of every record, and in this model its 38 parts took 4 s to open.
+
+## What stands in the way
+
+The owner takes 0.25 to 0.55 s to yield, though that needs two round trips. The order waits in its link behind the routers' first requests, and the replicas' answers to the seal wait behind their next ones.
+An owner that has found a surge could shrink the routers' windows at once, which by our reckoning would save 0.17 s. That was not built.
+After the split, each of the eight queues needs half of an owner in this model, so its backlog takes as long again to drain. Those queues are half of the late requests.

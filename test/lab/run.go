@@ -57,7 +57,7 @@ type run struct {
 // carryOut leaves nothing behind, even if ctx ends first.
 func (p plan) carryOut(ctx context.Context) (_ *result, err error) {
 	quotas, err := quota.Find(quota.Mount)
-	if err != nil {
+	if err != nil && p.shape.Cores > 0 { // Links alone need no control groups.
 		return nil, err
 	}
 	w, err := newWorkspace(p.parentDir, quotas)
@@ -71,6 +71,11 @@ func (p plan) carryOut(ctx context.Context) (_ *result, err error) {
 		return nil, fmt.Errorf("starting the cluster: %w", err)
 	}
 	r.Figures[startup] = time.Since(began).Seconds()
+	if p.scenario.linksFirst {
+		if err := r.cluster.limit(); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.scenario.play(ctx, r); err != nil {
 		return nil, err
 	}

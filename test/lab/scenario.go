@@ -32,7 +32,7 @@ const (
 	fiveNodes = "nodes=5,per-machine=1,link=0,cores=0,round-trip=0s"
 
 	// largeRows fill links long before processors.
-	largeRows = "nodes=15,link=4,workload=rows,objects=1000,bytes=30000,reads=0"
+	largeRows = "nodes=15,link=4,cores=0,workload=rows,objects=80,bytes=30000,reads=0"
 )
 
 // clientsPerNode has the closed loops that find a cluster's capacity. Few clients may not fill a cluster, and many may harm it.
@@ -51,6 +51,7 @@ type scenario struct {
 	name, about string
 	shape       string // Settings that replace the drawn ones, and the user's.
 	faults      string
+	linksFirst  bool // The links are narrow from the start, so that the nodes measure no other rate.
 	play        func(context.Context, *run) error
 	targets     []target
 }
@@ -68,9 +69,9 @@ var scenarios = []scenario{
 	{name: "kill", about: "an owner is killed, among five nodes", shape: fiveNodes, faults: "kill:owner@0s", play: troubled(nil), targets: []target{{gap, 0.3, 0.15}}},
 	{name: "stall", about: "an owner is stopped, among five nodes", shape: fiveNodes, faults: "stall:owner@0s", play: troubled(nil), targets: []target{{gap, 1.25, 0.5}}},
 	{name: "together", about: "a surge, a stalled owner and a lost rack, with strake chaos checking", faults: "stall:owner@5s,lose:r2@10s", play: checked(troubled(surge)), targets: []target{{gap, 10, 5}}},
-	{name: "busy", about: "a rack is lost while a surge nearly fills all links", shape: largeRows + ",load=4", faults: "lose:r3@10s", play: troubled(surge), targets: fullLinkTargets},
-	{name: "narrowed", about: "an owner's link narrows as its surge is split", shape: largeRows + ",load=2", faults: "narrow:owner@200ms", play: troubled(surge), targets: fullLinkTargets},
-	{name: "throttled", about: "a busy owner's link narrows to 10 Mbit/s", shape: "nodes=10,link=25,workload=rows,bytes=16000,reads=0.5", faults: "narrow:owner@0s", play: troubled(nil), targets: fullLinkTargets},
+	{name: "busy", about: "a rack is lost while a surge nearly fills all links", shape: largeRows + ",load=4", linksFirst: true, faults: "lose:r3@10s", play: troubled(surge), targets: fullLinkTargets},
+	{name: "narrowed", about: "an owner's link narrows as its surge is split", shape: largeRows + ",load=2", linksFirst: true, faults: "narrow:owner@200ms", play: troubled(surge), targets: fullLinkTargets},
+	{name: "throttled", about: "a busy owner's link narrows to 10 Mbit/s", shape: "nodes=10,link=25,cores=0,workload=rows,bytes=16000,reads=0.5", faults: "narrow:owner@0s", play: troubled(nil), targets: fullLinkTargets},
 }
 
 // trouble adds load to the range that steady uses, from onset.

@@ -43,6 +43,7 @@ type Server struct {
 	Overloaded bool    // It has lately failed to keep up, and so may report less than is asked of it.
 
 	Stolen       float64 // How much more of its time its machine usually loses to its host than the median one does.
+	Lapse        float64 // It is 1 when requests have just queued on its machine with no rise in load, and then falls to 0.
 	Machine      string  // Servers that have the same share their processors and their link.
 	Queueing     bool    // Requests stand in a queue there.
 	Exhausted    bool    // It has no processor time to spare.
@@ -54,6 +55,13 @@ type Server struct {
 
 	ServesClients bool  // Its node is a front-end too.
 	Replicas      []int // The other servers whose nodes hold its logs.
+}
+
+// handicap is what counts against a server when one is chosen, as a part of its machine's time. One that
+// has been emptied because it was slow would otherwise be the first choice.
+func (s Server) handicap() float64 {
+	const lapseWeight = 0.15
+	return s.Stolen + lapseWeight*s.Lapse
 }
 
 // Range is what the balancer knows of a range.
@@ -77,7 +85,8 @@ type Range struct {
 	Queue          Queue
 	Steady         bool          // It is asked for no more than usual, so a rise at its server is another range's.
 	SinceQueue     time.Duration // Since one last stood.
-	HasFled        bool          // It has lately been moved from a slow server, so it may be the cause of its queue.
+	HasFledOften   bool          // It has lately left several slow servers in a row, so it may be the cause of its queue.
+	HasKeptUp      bool          // It has been served with no queue since it last left one, and since its load last rose.
 	BytesPerSecond float64       // As last reported.
 	RecentPeak     float64       // The most requests a second over the last few seconds.
 	Saturates      float64       // So many requests a second to these keys have saturated a server, or it is zero.

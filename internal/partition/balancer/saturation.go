@@ -104,8 +104,8 @@ func (r Range) callsForRelief(loadHasRisen bool, all []Range) bool {
 		return r.Age >= drainTime && r.Queue.Standing >= lastingQueue && needsMore && r.Latest >= minServedByPart*r.Saturates
 	case r.Age < drainTime: // Its requests waited for the handover.
 		return r.Age >= settleTime && r.Queue.excess() > growingAbove
-	case loadHasRisen: // The others there only wait behind the cause, and serve more than usual as they catch up.
-		return !r.Steady && (r.Queue.Offered == 0 || r.Queue.excess() > drainingBelow)
+	case loadHasRisen: // The others there only wait behind the cause.
+		return !r.Steady
 	}
 	return r.Queue.Standing >= lastingQueue
 }

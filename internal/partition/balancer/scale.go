@@ -111,10 +111,10 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 // can be spared, that includes whatever its neighbours there carry beyond the mean machine's load.
 func (s *scale) machineCost(server int) float64 {
 	if !s.sparse {
-		return stolenCost * s.servers[server].Stolen
+		return stolenCost * s.servers[server].handicap()
 	}
 	mean := s.needed / float64(len(s.machineLoads.totals))
-	return sparseStolenCost*s.servers[server].Stolen + max(0, s.machineLoads.beside(server, s.loads[server])-mean)
+	return sparseStolenCost*s.servers[server].handicap() + max(0, s.machineLoads.beside(server, s.loads[server])-mean)
 }
 
 func (s *scale) addLoad(server int, weight float64) {

@@ -15,6 +15,7 @@ const (
 	frontendExposure = 4
 	stolenExposure   = 160 // For all of its time, if its machine's host took that.
 	coldExposure     = 12  // Every router would make its handshakes there before the backlog could be served.
+	busyExposure     = 32  // If it could carry nothing. It is zero from the median server's capacity up.
 	arrivalExposure  = 1   // The parts of one surge had better delay each other than anybody else,
 	partExposure     = 32  // but a machine that has several may be saturated by them.
 
@@ -33,6 +34,7 @@ type vacancies struct {
 	machineExposure machineTotals
 	machineParts    machineTotals // The recent parts of splits for queues.
 	proven          proven
+	medianCapacity  float64
 }
 
 func newVacancies(snapshot Snapshot) *vacancies {
@@ -52,8 +54,9 @@ func newVacancies(snapshot Snapshot) *vacancies {
 			}
 		}
 	}
-	queueing := 0
+	queueing, capacities := 0, make([]float64, count)
 	for s, server := range v.servers {
+		capacities[s] = server.Capacity
 		if owns[s] {
 			v.expose(s, ownerExposure*(1+v.work[s]/mostWork))
 		}
@@ -66,6 +69,10 @@ func newVacancies(snapshot Snapshot) *vacancies {
 		if server.Queueing {
 			queueing++
 		}
+	}
+	slices.Sort(capacities)
+	if count > 0 {
+		v.medianCapacity = capacities[count/2]
 	}
 	// Every server holds replicas of the others' logs. So once many have queues, the rest have no room either.
 	if queueing <= max(2, count/3) {
@@ -92,7 +99,7 @@ func (v *vacancies) addExposure(server int, weight float64) {
 }
 
 func (v *vacancies) exposureAt(server int) float64 {
-	return v.exposure[server] + stolenExposure*v.servers[server].Stolen + machineWeight*v.machineExposure.beside(server, v.exposure[server])
+	return v.exposure[server] + stolenExposure*v.servers[server].handicap() + machineWeight*v.machineExposure.beside(server, v.exposure[server])
 }
 
 // harm is how much other work a busy range would delay at a server.
@@ -100,6 +107,9 @@ func (v *vacancies) harm(server int) float64 {
 	harm := v.exposureAt(server) + partExposure*v.machineParts.beside(server, 0)
 	if v.servers[server].Cold {
 		harm += coldExposure
+	}
+	if capacity := v.servers[server].Capacity; capacity < v.medianCapacity {
+		harm += busyExposure * (1 - significantSpeed(capacity/v.medianCapacity))
 	}
 	for _, replica := range v.servers[server].Replicas {
 		harm += replicaWeight * v.exposureAt(replica)
@@ -151,17 +161,32 @@ func (v *vacancies) isDominant(r Range) bool {
 // isHot reports whether a range's own load explains its queue. If other servers carry over twice what it is offered, its server is at fault.
 func (v *vacancies) isHot(r Range) bool {
 	twice := 2 * max(1, r.Queue.excess())
-	return r.HasFled || max(twice*r.work(), 2*r.Queue.Offered) >= v.proven.work || twice*r.Demand.Load >= v.proven.load
+	return r.HasFledOften || max(twice*r.work(), 2*r.Queue.Offered) >= v.proven.work || twice*r.Demand.Load >= v.proven.load
+}
+
+// isDueATrial reports whether a range with a queue should try another server. That stops it for a few round trips, so
+// one whose load is known to be bearable does so soon, whatever else is known of its server.
+func (v *vacancies) isDueATrial(r Range, mayGuess bool) bool {
+	lasted, isDraining := min(r.Queue.Standing, r.Age), r.Queue.excess() < 1
+	switch {
+	case lasted < lastingQueue:
+		return false
+	case r.HasKeptUp && r.Queue.Delay >= stuckDelay && r.Queue.excess() > drainingBelow:
+		return true
+	case !v.isHot(r) && (!isDraining || mayGuess && r.Age >= drainTime):
+		return true
+	}
+	return mayGuess && lasted >= unrelievedAfter
 }
 
 // Vacancies maps each of the given ranges, which have queues, to a server that has room for it. It leaves out those
-// for which there is none, those that do less than half of their servers' work, and those that a split may yet relieve.
-func Vacancies(snapshot Snapshot, ranges []int) map[int]int {
+// for which there is none, those that do less than half of their servers' work, and those that are not due a trial. Only
+// those for which mayGuess is true get one though nothing shows that another server would do better.
+func Vacancies(snapshot Snapshot, ranges []int, mayGuess func(int) bool) map[int]int {
 	v, servers := newVacancies(snapshot), map[int]int{}
 	for _, i := range ranges {
 		r := snapshot.Ranges[i]
-		lasted := min(r.Queue.Standing, r.Age)
-		if r.Server == NoServer || !v.isDominant(r) || lasted < lastingQueue || lasted < unrelievedAfter && (v.isHot(r) || r.Age < drainTime) {
+		if r.Server == NoServer || !v.isDominant(r) || !v.isDueATrial(r, mayGuess(i)) {
 			continue
 		}
 		if roomy := v.take(r.Server, 1); len(roomy) > 0 {

@@ -248,11 +248,9 @@ func TestARangeThatOnlyWaitedBehindASurgeIsNotSplit(t *testing.T) {
 		Range
 		want bool
 	}{
-		"the cause":         {Range{Queue: Queue{Offered: 3 * served}}, true},
-		"a steady one":      {Range{Queue: Queue{Offered: 3 * served}, Steady: true}, false},
-		"one catching up":   {Range{Queue: Queue{Offered: served / 3}}, false},
-		"its clients wait":  {Range{Queue: Queue{Offered: served}}, true},
-		"no word of offers": {Range{}, true},
+		"the cause":        {Range{Queue: Queue{Offered: 3 * served}}, true},
+		"a steady one":     {Range{Queue: Queue{Offered: 3 * served}, Steady: true}, false},
+		"its clients wait": {Range{Queue: Queue{Offered: served}}, true},
 	} {
 		tc.Age, tc.Queue.Served, tc.Queue.Standing = time.Hour, served, lastingQueue
 		if tc.callsForRelief(true, nil) != tc.want {
@@ -273,5 +271,18 @@ func TestPartsGoWhereRoutersHaveConnectedThoughOtherMachinesLoseLessTime(t *test
 	}
 	if room := Room(snapshot, 0, reserves); !slices.Equal(room, chosen) {
 		t.Errorf("routers had connected to %v, and the parts went to %v", chosen, room)
+	}
+}
+
+func TestRangesAvoidAMachineThatIsBusyOrHasLatelyLagged(t *testing.T) {
+	for name, harm := range map[string]func(*Server){
+		"busy":   func(s *Server) { s.Capacity /= 2 },
+		"lagged": func(s *Server) { s.Lapse = 0.8 },
+	} {
+		snapshot := Snapshot{Servers: ringOf(20, 0), Ranges: []Range{{Latest: 1000, Demand: Demand{1000, 0.03}, Age: time.Hour}}}
+		first := Room(snapshot, 0, 1)[0]
+		if harm(&snapshot.Servers[first]); Room(snapshot, 0, 1)[0] == first {
+			t.Errorf("%s: it is still the first choice", name)
+		}
 	}
 }

@@ -43,11 +43,15 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 	var rises []rise
 	for _, reported := range report.Ranges {
 		if r := m.ranges.byID[reported.Assignment.Range]; r != nil && r.Assignment() == reported.Assignment && r.owner == s {
+			backlog := r.queue.Backlog
 			r.queue = standingQueue(report.Queues, r.ID)
 			if r.state == partition.Serving {
 				standing = max(standing, min(r.queue.Standing, now.Sub(r.since))) // Its requests may have waited for the last owner too.
 				asked, expected := r.asked(reported, now), r.expected(reported, now)
-				latest, usual, rises = latest.plus(asked), usual.plus(expected), append(rises, rise{r, asked.over(expected)})
+				latest, usual = latest.plus(asked), usual.plus(expected)
+				if r.queue.Backlog >= backlog { // Or else it serves more than usual only because it is catching up.
+					rises = append(rises, rise{r, asked.over(expected)})
+				}
 			}
 			r.observe(reported, now)
 			if reported.Samples != nil && (r.meter.Surging() || r.queue.Standing > 0) {

@@ -25,6 +25,9 @@ const (
 	// saturationMemory outlasts the health status that a queue may cause.
 	saturationMemory = 5 * time.Second
 
+	// lapseMemory is how long a queue that no rise explains counts against a machine, when servers are chosen.
+	lapseMemory = 2 * time.Minute
+
 	// overloadedMemory keeps a server that could not keep up from being the first to be given more.
 	overloadedMemory = 5 * time.Second
 )
@@ -117,6 +120,7 @@ type saturation struct {
 	standing time.Duration // The age of the oldest, as last reported.
 	queuedAt time.Time     // When one last stood.
 	risenAt  time.Time     // When one last stood though it served more than usual.
+	laggedAt time.Time     // When one had last stood for fallShowsFrom, with no rise.
 	fallenAt time.Time     // When one last stood because it served less than usual.
 }
 
@@ -132,7 +136,9 @@ func (s *saturation) observe(standing time.Duration, latest, usual throughput, n
 		s.risenAt = now
 	case s.hasRisen(now) || standing < fallShowsFrom || standing > fallShowsUntil:
 	case latest.isBelow(fallenBelow, usual):
-		s.fallenAt = now
+		s.fallenAt, s.laggedAt = now, now
+	default:
+		s.laggedAt = now
 	}
 }
 

@@ -118,6 +118,12 @@ func (r *entry) hasRested(now time.Time) bool {
 	return r.slowMoves.allowAnother(r.report.LogBytes, now)
 }
 
+// hasKeptUp reports whether the range has been served without a queue since its last move for slowness, and since its load last rose.
+// So its last move helped, and a sound server can carry it.
+func (r *entry) hasKeptUp() bool {
+	return r.keptUpAt.After(r.slowMoves.at) && r.keptUpAt.After(r.risenAt)
+}
+
 // mayHaveSlowedOwnerByOpening is true while a status that began during the range's replay may only be lingering.
 func (r *entry) mayHaveSlowedOwnerByOpening(now time.Time) bool {
 	slowSince := r.owner.failSlowSince
@@ -143,7 +149,7 @@ func (p *failoverPolicy) chooseMoves(c clusterConditions) (slow, unrelieved []in
 			}
 		case leaves:
 			slow = append(slow, i)
-		case rested && r.settled() && r.queue.Standing >= fallShowsFrom && !r.owner.linkIsFull: // Another link would be as full.
+		case r.settled() && r.queue.Standing >= fallShowsFrom:
 			unrelieved = append(unrelieved, i)
 		}
 	}
@@ -184,7 +190,8 @@ func (m *Manager) moveFromSlowOwners(c clusterConditions) {
 	}
 	if len(unrelieved) > 0 {
 		servers, snapshot := m.placement.view(m.ranges.countByOwner(), c.now)
-		for i, to := range balancer.Vacancies(snapshot, unrelieved) {
+		mayGuess := func(i int) bool { return m.ranges.all[i].hasRested(c.now) && !m.ranges.all[i].owner.linkIsFull } // Another link would be as full.
+		for i, to := range balancer.Vacancies(snapshot, unrelieved, mayGuess) {
 			r := m.ranges.all[i]
 			m.hurry(r, cmp.Or(r.successorAmong(m.servers.soundCandidates(c), c.now), servers[to]), "requests queue at its server, and another may do better", c.now)
 		}

@@ -24,7 +24,7 @@ const (
 	periodMicros = 10_000
 )
 
-// Controller is the top of the hierarchy that has the cpu controller.
+// Controller is the top of the hierarchy that has the cpu controller. The zero value stands for none, and its groups do nothing.
 type Controller struct {
 	dir string
 	v2  bool
@@ -53,6 +53,9 @@ type Group Controller
 // NewGroup makes a group with no limit. Groups are not nested, so that each weighs as much with the scheduler
 // as any other program on the machine.
 func (c Controller) NewGroup(name string) (Group, error) {
+	if c.dir == "" {
+		return Group{}, nil
+	}
 	g := Group{filepath.Join(c.dir, name), c.v2}
 	if err := os.Mkdir(g.dir, 0o755); err != nil {
 		return Group{}, fmt.Errorf("making a control group: %w", err)
@@ -62,6 +65,9 @@ func (c Controller) NewGroup(name string) (Group, error) {
 
 // RemoveGroups removes the groups whose names begin with prefix. Their processes must have ended.
 func (c Controller) RemoveGroups(prefix string) error {
+	if c.dir == "" {
+		return nil
+	}
 	entries, err := os.ReadDir(c.dir)
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), prefix) {
@@ -97,5 +103,8 @@ func (g Group) Limit(cores float64) error {
 }
 
 func (g Group) write(file, value string) error {
+	if g.dir == "" {
+		return nil
+	}
 	return os.WriteFile(filepath.Join(g.dir, file), []byte(value), 0o644)
 }
