@@ -66,6 +66,9 @@ func (c *caller) call(q request) (status int, err error) {
 		var sent bool
 		sent, err = l.exchange(c, &q, now, crowd != nil)
 		f.inFlight.Add(-1)
+		if err != nil && c.freeDescriptor(err) {
+			continue
+		}
 		status = c.response.status
 		c.trail.add(attempt{now, l, status, err})
 		if errors.Is(err, errNoConnection) {

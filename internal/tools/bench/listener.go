@@ -89,6 +89,20 @@ func (l *listener) closeIdle() {
 	l.idle = nil
 }
 
+// closeOldestIdle reports false if there is none.
+func (l *listener) closeOldestIdle() bool {
+	l.mu.Lock()
+	if len(l.idle) == 0 {
+		l.mu.Unlock()
+		return false
+	}
+	oldest := l.idle[0]
+	l.idle = l.idle[1:]
+	l.mu.Unlock()
+	l.discard(oldest)
+	return true
+}
+
 // takeIdle returns the connection that was used last, or nil. It prefers one of the reserve that the server might otherwise close.
 func (l *listener) takeIdle(now time.Time) *connection {
 	l.mu.Lock()
