@@ -193,9 +193,8 @@ func TestALightFlowIsNotShedForAPauseThatWasNotItsDoing(t *testing.T) {
 		n := newNode()
 		overload := func() { n.offer("heavy", 2, Work{Tenant: "noisy"}, nil) }
 		n.run(time.Second, overload)
-		time.Sleep(maxWait / 2)
 		n.offer("light", 1, Work{Tenant: "quiet"}, nil)
-		time.Sleep(maxWait * 3 / 4)
+		time.Sleep(maxWait * 7 / 8) // Half of the backlog is then too old, and the other half came before the light request.
 		if n.run(round, overload); n.refused["heavy"] == 0 || n.served["light"] != 1 {
 			t.Errorf("served %v, refused %v", n.served, n.refused)
 		}
