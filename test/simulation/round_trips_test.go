@@ -92,9 +92,7 @@ func TestStampsConfirmReadsWhicheverOpenExtentTheirRouterKnows(t *testing.T) {
 			time.Sleep(10 * time.Millisecond) // It probes any nodes that it has learnt of.
 			return routes.Stats().OwnerConfirmed > before
 		}
-		fronts := c.newFronts(2)
-		knowsHome, knowsSpare := fronts[0], fronts[1]
-		time.Sleep(time.Second)
+		knowsHome, knowsSpare := c.fronts[0], c.fronts[1]
 		c.mustWrite(0)
 		ownerConfirms(knowsHome)
 
