@@ -33,6 +33,25 @@ A fair queue serves each waiting flow once in a round. A request that costs seve
 
 When a crowd is too large to be served in 2 s, every request grows that old, and a larger one would seldom be the oldest at the right moment. So a connection's refusals count as age. A client that dials again loses that.
 
+## Clients that give up
+
+Our first version collapsed if the clients' timeouts were shorter than the backlog. The oldest request that was left was then always about to be given up, so each was served just too late. We found that by reasoning, after the version was merged.
+
+| option | |
+| --- | --- |
+| Serve the newest for each request that was abandoned, as TLS handshakes do. | Not built. Those that are passed over time out in their turn, so it goes on even when the whole backlog could be served in time. |
+| Shorten the wait when requests are abandoned in the queue. | Not built. That wastes nothing, and one program's exit looks the same. |
+| **Shorten it when a third of those that were served had lost their clients by the answer.** | Chosen. For 5 s a request is then refused after two thirds of what those had waited, and at once, since a refusal is cheaper than a new connection. |
+
+These are single runs of `strake bench rows` through one front-end, with all nodes on one core of a busy machine:
+
+| requests a second | with the shedder | without | with the shorter wait |
+| --- | --- | --- | --- |
+| 6,000 clients, and attempts of 400 ms | 531 | 1,286 | 10,137 |
+| 9,000 clients, and attempts of 1 s | 4,635 | 15,731 | 8,543 |
+
+In the second row the backlog was just short enough. Once the rule has been set off there, as a stall may do, it costs refusals for 5 s that waiting would have spared.
+
 ## Connections
 
 - **The kernel's queue** held 4,096, and dropped the rest unseen. A front-end now goes on accepting.

@@ -28,7 +28,7 @@ const (
 	maxYields = 4
 
 	// maxWait is how long small work waits before it is refused. Refusing it sooner would shorten no client's wait: the
-	// backlog is bounded by the connections, and whoever is refused comes back. See journal/the-door.md.
+	// backlog is bounded by the connections, and whoever is refused comes back. But see waitLimit, and journal/the-door.md.
 	maxWait = 2 * time.Second
 )
 
@@ -54,10 +54,11 @@ type Controller struct {
 	ledger      ledger
 	follower    atomic.Pointer[follower] // Nil until Follow is called.
 
-	mu    sync.Mutex
-	queue Queue[Waiter]
-	taken []arrival          // Only its memory is kept, for arrivals.
-	spent flatmap.Map[int64] // By each flow, in this round.
+	mu        sync.Mutex
+	queue     Queue[Waiter]
+	waitLimit waitLimit
+	taken     []arrival          // Only its memory is kept, for arrivals.
+	spent     flatmap.Map[int64] // By each flow, in this round.
 
 	// Work that finds mu taken waits here for the next round, since deciding one takes long and its caller may be a loop.
 	arrivalsMu wait.SpinMutex
@@ -279,11 +280,8 @@ func (c *Controller) decide(decided []decision, now time.Time) []decision {
 	credit := min(max(saved, 0)+max(left, 0), c.burst)
 	c.credit.Store(credit)
 
-	for class := range Bulk {
-		for c.queue.Waited(class, now) > maxWait {
-			decided = append(decided, c.refuse(c.queue.Oldest(class), now))
-		}
-	}
+	decided = c.refuseOlder(decided, Command, maxWait, now)
+	decided = c.refuseOlder(decided, Request, c.waitLimit.at(now), now)
 	c.noteBacklog()
 	c.grantExtra(budget - left)
 	c.behind.Store(c.queue.Next() != nil)
@@ -309,6 +307,9 @@ func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ [
 			return decided, budget
 		default:
 			budget, *spent = budget-e.Cost, *spent+e.Cost
+			if e.Class == Request {
+				c.waitLimit.served++
+			}
 			c.ledger.record("processors", &e.Work, now.Sub(e.Since), nil)
 			decided = append(decided, decision{take(e), nil})
 		}
@@ -331,6 +332,13 @@ func (c *Controller) grantExtra(spent int64) {
 	for class := range c.extra {
 		c.extra[class].Store(int64(float64(spent) * min(1, classes[class].weight/classes[Request].weight)))
 	}
+}
+
+func (c *Controller) refuseOlder(decided []decision, class Class, than time.Duration, now time.Time) []decision {
+	for c.queue.Waited(class, now) > than {
+		decided = append(decided, c.refuse(c.queue.Oldest(class), now))
+	}
+	return decided
 }
 
 func (c *Controller) refuse(e *Entry[Waiter], now time.Time) decision {

@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/admission"
 	"strake/internal/loop"
+	"strake/internal/wait"
 )
 
 const (
@@ -32,6 +33,7 @@ type claims struct {
 	transferBytes       int64
 	group, flow         uint64 // Hashes of its range and its partition key, or zero.
 	waited              time.Duration
+	queuedFor           time.Duration // The part of that after which it got its turn at a processor.
 }
 
 // keep notes a hold, unless there was none to be had.
@@ -177,12 +179,23 @@ func (x *Exchange) Admit(tenant, flow string) error {
 	if flow != "" {
 		work.Flow = xxhash.Sum64String(flow)
 	}
-	defer x.noteAdmission(time.Now())
+	began := time.Now()
 	err := x.server.controller.AdmitDuring(x.conn.caller.loopHandle, work)
+	waited := time.Since(began)
+	x.claims.waited += waited
 	if err != nil {
 		x.claims.shed, x.conn.refusals = true, max(refusals, refusals+1)
+	} else {
+		x.claims.queuedFor = waited
 	}
 	return err
+}
+
+// noteIfWasted comes when the answer is ready.
+func (x *Exchange) noteIfWasted() {
+	if x.claims.queuedFor > 0 && wait.Closed(x.conn.caller.Leaving()) {
+		x.server.controller.NoteWaste(x.claims.queuedFor)
+	}
 }
 
 // hasTimeToQueue reports whether a wait for a processor, and then for the turn to be refused, would end within the time limit.

@@ -36,6 +36,7 @@ func AppendStatusLine(b []byte, status int) []byte {
 func (x *Exchange) Send(a Answer) (length int64, err error) {
 	c := x.conn
 	x.claims.forwarded.Release()
+	x.noteIfWasted()
 	if x.Malformed == nil && !x.claims.overShare { // Waiting for its body would let it keep the connection.
 		x.upload.discardRest()
 		c.unread = x.upload.received != x.upload.length

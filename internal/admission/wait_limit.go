@@ -1,0 +1,51 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// No request is refused for a wait of less than minWaitLimit, so one tenant's haste costs the light ones nothing.
+	minWaitLimit = 50 * time.Millisecond
+
+	// The wait is too long for the clients if over one in wasteDivisor of a wasteInterval's requests has been served in vain.
+	// That is too long for one program's exit to count. It is remembered for wasteMemory.
+	wasteDivisor  = 3
+	wasteInterval = 250 * time.Millisecond
+	wasteMemory   = 5 * time.Second
+)
+
+// waitLimit finds how long a request may wait. If the backlog is longer than its clients' timeouts, the
+// oldest that is left is always about to be given up, and a queue that served it would complete nothing.
+type waitLimit struct {
+	wasted, wastedWaits atomic.Int64 // Since counting began. The waits are summed, in nanoseconds.
+
+	// The controller's lock guards these.
+	served        int64
+	counted       time.Time // When counting began.
+	learned       time.Duration
+	learnedLapses time.Time
+}
+
+// NoteWaste says that a request waited so long for its turn, and that its client then left before the answer.
+func (c *Controller) NoteWaste(waited time.Duration) {
+	if waited > minWaitLimit {
+		c.waitLimit.wastedWaits.Add(int64(waited))
+		c.waitLimit.wasted.Add(1)
+	}
+}
+
+// at is called once for each round.
+func (l *waitLimit) at(now time.Time) time.Duration {
+	if now.Sub(l.counted) >= wasteInterval {
+		if wasted, waits := l.wasted.Swap(0), l.wastedWaits.Swap(0); wasted*wasteDivisor > max(l.served, wasteDivisor) {
+			l.learned, l.learnedLapses = max(minWaitLimit, time.Duration(waits/wasted)*2/3), now.Add(wasteMemory)
+		}
+		l.served, l.counted = 0, now
+	}
+	if now.Before(l.learnedLapses) {
+		return min(l.learned, maxWait)
+	}
+	return maxWait
+}
