@@ -12,13 +12,17 @@ import (
 // turnBytes is the most that a connection reads, or writes, in one pass. So a large body holds up nobody else for long.
 const turnBytes = 256 << 10
 
+// A connection that has been quiet for so long may have gone back to acknowledging each answer with a packet of its own.
+const quietAfter = 30 * time.Millisecond
+
 // connection carries the frames of a net.Conn that has been greeted. One task reads it, and another writes it.
 type connection struct {
-	stream  socket.Stream
-	out     *outbox
-	traffic *traffic
-	receive func(frame)
-	serves  bool // It receives requests, and takes no more while the caller is not taking the answers.
+	stream     socket.Stream
+	out        *outbox
+	traffic    *traffic
+	receive    func(frame)
+	serves     bool // It receives requests, and takes no more while the caller is not taking the answers.
+	delaysAcks bool // Its answers are short, and its calls may come often. See journal/more-nodes.md.
 
 	reader, writer loop.Task
 	heldBack       atomic.Bool // The reader waits for room in the outbox.
@@ -30,6 +34,7 @@ type connection struct {
 	sending        sendQueue
 	pieces, unsent net.Buffers // Of sending. The second lies in the first.
 	turn           net.Buffers
+	wroteAt        time.Time
 }
 
 // carry has loops carry the frames until the connection breaks, and returns why it did. The caller closes conn.
@@ -99,13 +104,17 @@ func (c *connection) holdBack() bool {
 }
 
 // write makes at most one write, of all the frames that have gathered.
-func (c *connection) write(time.Time) {
+func (c *connection) write(now time.Time) {
 	if !c.flush() {
 		return
 	}
 	if len(c.unsent) == 0 && !c.takeFrames() {
 		return
 	}
+	if c.delaysAcks && now.Sub(c.wroteAt) >= quietAfter {
+		c.stream.DelayAcks()
+	}
+	c.wroteAt = now
 	if err := c.stream.TryWrite(c.nextTurn()); err != nil {
 		c.fail(err)
 	} else if c.flush() && (len(c.unsent) > 0 || c.finishFrames()) {

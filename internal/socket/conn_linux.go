@@ -147,11 +147,15 @@ func (c *conn) BeforeWaiting(read, write func() (waited bool)) {
 // Memory implements Suspender, and has the loops fetch the connection before they call Ready.
 func (c *conn) Memory() prefetch.Region { return prefetch.Of(c) }
 
-func (c *conn) limitUnsent(bytes int) {
+func (c *conn) limitUnsent(bytes int) { c.setTCPOption(unix.TCP_NOTSENT_LOWAT, bytes) }
+
+// setTCPOption does nothing to a Unix socket. Go's scheduler is not told of the call, which would wake its monitor.
+func (c *conn) setTCPOption(option, value int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.closed.Load() {
-		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // The connection works without it.
+		v := int32(value)
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(c.fd), unix.IPPROTO_TCP, uintptr(option), uintptr(unsafe.Pointer(&v)), unsafe.Sizeof(v), 0) // The connection works without it.
 	}
 }
 

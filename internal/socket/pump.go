@@ -127,6 +127,8 @@ func (p *pump) Flush() (done bool, err error) {
 
 func (p *pump) Postpone() {}
 
+func (p *pump) DelayAcks() {}
+
 func (p *pump) Write(b []byte) (int, error) {
 	p.mu.Lock()
 	for p.writing {

@@ -32,6 +32,10 @@ type Stream interface {
 	// Postpone is for a caller on a loop. It lets the next write, if that is short, be put off until the end of the pass. Its failure then
 	// shows only to the reader. Close sends what there is room for, and an empty Write to the adopted connection waits for the rest.
 	Postpone()
+
+	// DelayAcks has TCP keep its acknowledgement of the next answer for some 40 ms, so that a write may carry it.
+	// Linux does that by itself only until one has waited in vain.
+	DelayAcks()
 }
 
 // NewStream needs no goroutine if conn is adopted, or wraps an adopted connection that it gives by a method NetConn,

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"net"
 
+	"golang.org/x/sys/unix"
+
 	"strake/internal/buffer"
 	"strake/internal/loop"
 )
@@ -96,6 +98,8 @@ func (s *adoptedStream) Flush() (done bool, err error) {
 }
 
 func (s *adoptedStream) Postpone() { s.inner.postponing.Store(true) }
+
+func (s *adoptedStream) DelayAcks() { s.inner.setTCPOption(unix.TCP_QUICKACK, 0) }
 
 func (s *adoptedStream) Read(p []byte) (int, error)  { return s.outer.Read(p) }
 func (s *adoptedStream) Write(p []byte) (int, error) { return s.outer.Write(p) }
