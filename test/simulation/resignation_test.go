@@ -150,3 +150,24 @@ func TestAnOwnerThatHasListedItsRangesRefusesTheLastLeader(t *testing.T) {
 		}
 	})
 }
+
+// As on a leader whose link is full, the split's yield, commit and open take well over a second together.
+func TestASlowLeaderThatResignsFailsNoRangeOver(t *testing.T) {
+	const commit, mostPerHop = 900 * time.Millisecond, 250 * time.Millisecond
+	scenario(t, 5, func(c *cluster) {
+		c.leaders.diskDelay.Store(int64(commit))
+		c.hosts[c.leaders.addr()].slowness.Store(int64(mostPerHop))
+		split := later(func() (view, error) { return view{}, reshaping{"split", ledgerKey(1), ""}.carryOut(c) })
+		for began := time.Now(); c.ranges()[0].Condition == partition.RangeServing && time.Since(began) < maxGap; {
+			time.Sleep(time.Millisecond)
+		}
+		c.resign()
+		_ = split() // The operator may not hear how it ended.
+		time.Sleep(3 * time.Second)
+		status := must(ask(c, partition.Status, rpc.None{}))
+		if len(status.Ranges) != 2 || slices.ContainsFunc(status.Events, func(e partition.Event) bool { return e.Kind == partition.EventFailover }) {
+			c.Errorf("the ranges are %+v, after %+v", status.Ranges, status.Events)
+		}
+		c.checkService()
+	})
+}

@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,9 @@ type lateRequest struct {
 type SurgeWatch struct {
 	transit atomic.Int64 // Of the latest request that said, if that was late.
 
+	// routers has a bit for each whose requests have been late. Several may share one.
+	routers atomic.Uint64
+
 	mu            sync.Mutex
 	transitAt     time.Duration
 	late          []lateRequest // A ring once it is full, with the first at oldest.
@@ -86,6 +90,13 @@ func (w *SurgeWatch) NoteRate(rate float64, now time.Duration) {
 // Arrive returns a surge if this request completes the evidence of one, and otherwise nil.
 func (w *SurgeWatch) Arrive(a Arrival, now time.Duration) *partition.Surge {
 	if a.Age+a.Transit < lateAfter && w.transit.Load() == 0 {
+		return nil
+	}
+	seen, bit := w.routers.Load(), uint64(1)<<(a.Router%64)
+	if seen&bit == 0 {
+		w.routers.Or(bit)
+	}
+	if bits.OnesCount64(seen) < surgeRouters/2 { // So a small cluster pays nothing under overload either.
 		return nil
 	}
 	w.mu.Lock()
