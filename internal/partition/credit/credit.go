@@ -184,6 +184,9 @@ func NewGrant(windowBytes int64, queueing bool) Grant {
 	return g
 }
 
+// Least returns the grant with a window that holds one request.
+func (g Grant) Least() Grant { return g&^windowField.encode(windowField.span()) | queueingBit }
+
 func (g Grant) windowBytes() int64 { return windowField.decode(g) }
 func (g Grant) queueing() bool     { return g&queueingBit != 0 }
 

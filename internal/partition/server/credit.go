@@ -91,6 +91,9 @@ func (j *job) returnCredit(err error) {
 	j.watch.Enter(trace.Owner, now)
 	j.watch.Explain(trace.Log, j.logTiming)
 	grant := j.r.server.credit.Leave(&j.claim, outcome, len(j.reply), now)
+	if j.r.surges.HoldsBack(now) {
+		grant = grant.Least()
+	}
 	j.call = j.call.WithTiming(j.watch.Timing())
 	// If the next request would fail too, the answer has no grant, and the router shuts its window.
 	if err == nil || j.r.life.serves(j.command) && (code != rpc.Unavailable || j.hasRun || j.command.Effect == partition.Reads) {

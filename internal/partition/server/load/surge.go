@@ -31,6 +31,9 @@ const (
 	surgeDelay           = 40 * time.Millisecond
 	minExcess, maxExcess = 1.3, 16
 
+	// The routers are then held back for as long as a split takes to be ordered, and seldom, since none may come.
+	holdFor, holdOnceIn = 400 * time.Millisecond, 30 * time.Second
+
 	// usualOver is the time constant with which the usual rate follows a fall.
 	usualOver = 5 * time.Second
 )
@@ -58,6 +61,8 @@ type SurgeWatch struct {
 
 	// routers has a bit for each whose requests have been late. Several may share one.
 	routers atomic.Uint64
+
+	holdsUntil atomic.Int64
 
 	mu            sync.Mutex
 	transitAt     time.Duration
@@ -116,9 +121,16 @@ func (w *SurgeWatch) Arrive(a Arrival, now time.Duration) *partition.Surge {
 	surge := w.judge(now)
 	if surge != nil {
 		w.quietUntil = now + loadWindow
+		if held := time.Duration(w.holdsUntil.Load()); held == 0 || now-held > holdOnceIn {
+			w.holdsUntil.Store(int64(now + holdFor))
+		}
 	}
 	return surge
 }
+
+// HoldsBack reports whether routers are to send one request at a time. So many still keep the
+// owner busy, and the steps of the range's split then do not wait in its link behind the rest.
+func (w *SurgeWatch) HoldsBack(now time.Duration) bool { return int64(now) < w.holdsUntil.Load() }
 
 // transitOf takes a request that does not say to have been as long on its way as the last one that did.
 func (w *SurgeWatch) transitOf(a Arrival, now time.Duration) time.Duration {

@@ -24,7 +24,10 @@ type trouble struct {
 
 // firstSurge returns what the watch finds within a second of the trouble, and how soon.
 func (tr trouble) firstSurge(seed uint64) (*partition.Surge, time.Duration) {
-	var w SurgeWatch
+	return tr.firstSurgeAt(new(SurgeWatch), seed)
+}
+
+func (tr trouble) firstSurgeAt(w *SurgeWatch, seed uint64) (*partition.Surge, time.Duration) {
 	w.Start(0)
 	random := rand.New(rand.NewPCG(seed, 0))
 	var now, reportedAt time.Duration
@@ -89,6 +92,24 @@ func TestOtherDelaysAreNoSurge(t *testing.T) {
 				t.Errorf("%s, seed %d: after %v it found %.0f requests a second, times %.1f", name, seed, after, surge.RequestsPerSecond, surge.Excess)
 			}
 		}
+	}
+}
+
+func TestRoutersAreHeldBackOnlyForAMomentAtTheStartOfASurge(t *testing.T) {
+	var w SurgeWatch
+	_, after := trouble{offered: 33_000, passed: linkRate, routers: 200}.firstSurgeAt(&w, 1)
+	found := troubleAt + after
+	if !w.HoldsBack(found) || w.HoldsBack(found+holdFor) {
+		t.Fatal("they are not held back for holdFor")
+	}
+	var again *partition.Surge
+	now := found + 2*loadWindow
+	for i := 0; again == nil && i < 10_000; i++ {
+		now += 100 * time.Microsecond
+		again = w.Arrive(Arrival{Router: uint32(i), Age: 50*time.Millisecond + time.Duration(i)*80*time.Microsecond}, now)
+	}
+	if again == nil || w.HoldsBack(now) {
+		t.Errorf("as it went on, the watch found %v, and holds routers back: %t", again != nil, w.HoldsBack(now))
 	}
 }
 
