@@ -53,8 +53,11 @@ The first form of that split sent every part a stub of every record, and in this
 ## What stands in the way
 
 The owner takes 0.25 to 0.55 s to yield, though that needs two round trips. The order waits in its link behind the routers' first requests, and the replicas' answers to the seal wait behind their next ones.
-An owner that has found a surge therefore grants each router one request at a time for 0.4 s. We had reckoned on 0.17 s, and it saved about 0.1.
+An owner that has found a surge therefore grants each router only two requests at a time for 0.4 s. We had reckoned on 0.17 s, and it saved about 0.1.
 On 100 nodes, four seeds had 75,000, 75,000, 86,000 and 79,000 late requests without it, and 65,000, 71,000, 68,000 and 69,000 with it. Those are more than above, probably because [credit](credit.md) had meanwhile come to grant larger windows in the calm, and its sizes do not shrink with the model's rates.
 At the full rates on 200 nodes, two seeds had 43,000 and 84,000 without it, and 66,000 and 30,000 with it. Those say little, since that cluster's shares were so small that it was still splitting the calm load.
+That guess proved right. At a tenth of the rates the windows of twenty calm routers came to 2 s of the owner's link, and one run in four or more failed, since owners were called unreachable.
+Sixteen routers or more now share in the calm only what the range served in 0.1 s, or have their first 8 KB each.
+At a quarter of the rates, three seeds then had parts that served after 0.41 to 0.72 s, and **42,000, 43,000 and 39,000** late requests.
 The order itself can only be spared that wait if the manager seals the log on the other replicas, as in a failover. That was not tried.
 After the split, each of the eight queues needs half of an owner in this model, so its backlog takes as long again to drain. Those queues are half of the late requests.

@@ -16,6 +16,10 @@ const (
 	// answerOverheadBytes is what an answer is charged besides its size. Its processor time has been spent.
 	answerOverheadBytes = 256
 
+	// A calm account's limit has never been tried, and a surge uses all the windows at once. Each router has a connection of its own,
+	// so many would put them in the link ahead of every probe and order. They share only what has been served in maxUnaskedTime.
+	manyRouters, maxUnaskedTime = 16, 100 * time.Millisecond
+
 	// sweepInterval is how often overdue claims and old reports are looked for.
 	sweepInterval = 100 * time.Millisecond
 )
@@ -285,7 +289,11 @@ func (b *Budget) Grant(c *Claim, now time.Duration) Grant {
 	window := total * c.demand / max(demand, c.demand, total/2, 1)
 	queueing := a.hasQueue(now)
 	if !queueing {
-		window = max(window, total/int64(b.routers.count()))
+		routers, shared := b.routers.count(), total
+		if routers >= manyRouters {
+			shared = min(total, int64(a.served.perSecond(now)*maxUnaskedTime.Seconds()))
+		}
+		window = max(window, shared/int64(routers))
 	}
 	return NewGrant(window, queueing) | clockField.wrap(int64(now)) | markField.wrap(b.answers.sent)
 }

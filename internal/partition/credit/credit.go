@@ -184,7 +184,7 @@ func NewGrant(windowBytes int64, queueing bool) Grant {
 	return g
 }
 
-// Least returns the grant with a window that holds one request.
+// Least returns the grant with a window that holds only the few requests that any does.
 func (g Grant) Least() Grant { return g&^windowField.encode(windowField.span()) | queueingBit }
 
 func (g Grant) windowBytes() int64 { return windowField.decode(g) }

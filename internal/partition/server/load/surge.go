@@ -128,7 +128,7 @@ func (w *SurgeWatch) Arrive(a Arrival, now time.Duration) *partition.Surge {
 	return surge
 }
 
-// HoldsBack reports whether routers are to send one request at a time. So many still keep the
+// HoldsBack reports whether routers are to send as little as they may. So many still keep the
 // owner busy, and the steps of the range's split then do not wait in its link behind the rest.
 func (w *SurgeWatch) HoldsBack(now time.Duration) bool { return int64(now) < w.holdsUntil.Load() }
 
