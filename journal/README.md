@@ -162,6 +162,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [preemption](preemption.md) | The waking threads of a busy process no longer interrupt its loops, which takes 5 to 8% off the p99. More loops, longer time slices and rarer pauses were not kept. |
 | [fewer-misses](fewer-misses.md) | A request is about 400 misses of the cache. Eight small changes remove a few chains of them, and huge pages, pools of our own and a core for each loop gain nothing. |
 | [one-machine](one-machine.md) | Nodes on loopback call each other through Unix sockets, which saves 4% on one machine and nothing on several. Shared memory saved 3% more, and was removed. |
+| [more-nodes](more-nodes.md) | Ten nodes are dearer than three for their writes to peers, which only waiting would save. Any open extent's stamps now confirm a read, which spares a large cluster many round trips. |
 | [loopback-pacing](loopback-pacing.md) | A loopback connection that begins with BBR is paced for good, which cost 7% of a get of 64 KiB. |
 | [other-shapes](other-shapes.md) | Loads that nobody had tuned to were profiled. Merges, filters, long pages and time-ordered inserts were mended. |
 
