@@ -4,10 +4,11 @@ import (
 	"math"
 
 	"strake/internal/partition/lsm/memtable"
+	"strake/internal/partition/lsm/sstable"
 )
 
-// maxLoggedPieceBytes bounds what a cold read of one value must fetch and unpack.
-const maxLoggedPieceBytes = 32 << 10
+// A cold read of one value must fetch and unpack at most maxLoggedPieceBytes, or else piecePerValue times the value.
+const maxLoggedPieceBytes, piecePerValue = 32 << 10, 8
 
 // A log that cannot roll grows without bound. A flush copies the values out of an extent that is beyond these limits,
 // since heldValues counts in 32 bits.
@@ -65,7 +66,7 @@ func (t *Tree) locate(seq uint64, value []byte) (id TableID, extentBytes int64, 
 	if t.maySeparate(value) {
 		id, extentBytes, at, ok = t.values.log.Locate(seq)
 	}
-	return id, extentBytes, at, ok && at.Length <= maxLoggedPieceBytes
+	return id, extentBytes, at, ok && at.Length <= min(max(maxLoggedPieceBytes, piecePerValue*int64(len(value))), sstable.MaxReadBytes)
 }
 
 // point reports false unless the value stays in one of the extents.

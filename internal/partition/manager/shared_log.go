@@ -12,8 +12,8 @@ import (
 // So from format 10 the owner only seals its log, which takes it one round trip, and every part lists that log as its own.
 // The parts read their rows from the log's other replicas, beginning while the range still serves. See journal/shared-logs.md.
 const (
-	// A range does not stop while a part may still have this much to read, which could take long if the links have narrowed.
-	longShareBytes = 4 * quickReplayBytes
+	// A log of this length is flushed after all, while the range serves, if the parts have not read it within standByTimeout.
+	longLogBytes = 4 * quickReplayBytes
 
 	// The log's holders go through it once for each part. If that comes to more than this, a flush is cheaper.
 	maxSiftedBytes = 512 << 20
@@ -37,15 +37,13 @@ func (c *change) readyParts(ctx context.Context) (sharesLog bool) {
 			}
 		}
 	})
-	if replayed == nil || c.urgent && logBytes/parts < longShareBytes {
+	if replayed == nil || c.urgent && logBytes/parts < quickReplayBytes {
 		return replayed != nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, standByTimeout)
 	defer cancel()
 	for _, part := range replayed {
-		if hasReplayed, _ := wait.Within(ctx, part, standByTimeout); !hasReplayed {
-			return logBytes < longShareBytes
-		}
+		wait.Within(ctx, part, prepareTimeout) // A server that is too busy to stand by says so at once, and that is no sign of a slow link.
 	}
-	return true
+	return ctx.Err() == nil || logBytes < longLogBytes
 }

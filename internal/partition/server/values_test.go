@@ -2,10 +2,12 @@ package server
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/server/maintenance"
 	"strake/internal/stream"
@@ -44,4 +46,27 @@ func TestARetainedLogLastsAsLongAsAReadThatMayNeedIt(t *testing.T) {
 			b.Error("the log is kept for nothing")
 		}
 	})
+}
+
+// The server logs far too little to count as busy, and each row is longer than what a cold read of a small one may fetch.
+func TestAServerWhoseWritesHaveHadToWaitForAFlushLeavesLargeRowsInItsLogs(t *testing.T) {
+	for _, waited := range []bool{false, true} {
+		withBench(t, 0, trueTime, func(b *bench) {
+			const rows, rowBytes = 12, 40_000
+			r, random := b.openRange(partition.Range{ID: firstRange.ID, Epoch: 1, Bounds: keys.Interval{Start: []byte("account")}}), rand.NewChaCha8([32]byte{})
+			for i := range rows {
+				value := make([]byte, rowBytes)
+				_, _ = random.Read(value)
+				b.must(r.write(func(tx partition.Tx) { tx.Put(fmt.Append(nil, "account/", i), partition.Row{Value: value}) }))
+			}
+			if waited {
+				r.maintenance.Shortening.Add(1)
+			}
+			time.Sleep(3 * maintenance.TickInterval)
+			b.must(r.maintenance.Checkpoints.RollAndCheckpoint())
+			if flushed := r.maintenance.Checkpoints.StoredBytes.Load(); (flushed < rowBytes) != waited {
+				b.Errorf("writes waited: %t, and the flush wrote %d bytes", waited, flushed)
+			}
+		})
+	}
 }

@@ -63,6 +63,10 @@ func (p *valuePolicy) count(head, value []byte) {
 	}
 }
 
+// fallBehind follows a tick at which writes had to wait for a flush. However little the server logs, it then
+// has no link or disk to spare for copying values, and its logs would be long when a range has to leave.
+func (p *valuePolicy) fallBehind(now time.Duration) { p.busy, p.loadedAt = true, now }
+
 // review takes the state of each range's tree, and says for each whether it should gather its values.
 func (p *valuePolicy) review(now time.Duration, loggedBytes int64, trees []lsm.Stats, spareMemtableBytes int64) (gathers []bool) {
 	decay := math.Exp(-float64(now-p.reviewedAt) / float64(logRateMemory))
@@ -106,6 +110,9 @@ func (s *Shared) reviewValues(open []*Workers) {
 	trees := make([]lsm.Stats, len(open))
 	for i, r := range open {
 		trees[i] = r.Tree.Stats()
+		if r.Writes.IsPacing() {
+			s.Values.fallBehind(s.uptime())
+		}
 	}
 	gathers := s.Values.review(s.uptime(), s.Counters.LoggedBytes.Load(), trees, s.Budget.MemtableBytes-s.MemtableBytes.Load())
 	s.valuesNearLimit.Store(s.Values.nearLimit)
