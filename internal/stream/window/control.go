@@ -58,6 +58,7 @@ type sample struct {
 	inFlight int64         // Of its transfer as it left, itself included.
 	load     int64         // The window in which the transfer's allowance would have been just that.
 	took     time.Duration // Until it was answered, which includes waiting for disks.
+	ahead    time.Duration // How long the oldest of the rest had been in flight by the time that it left.
 	traffic  int64         // All that the node carried meanwhile, in its busier direction.
 
 	roundTrip, base time.Duration // The longest of a ping meanwhile, and that of the same peer with no queue.
@@ -148,7 +149,9 @@ func (c *control) observe(s sample) {
 	}
 	// Had the piece taken longer than this to cross the link, a ping would have waited behind it for longer.
 	crossing := min(took, s.roundTrip+pingInterval)
-	c.bytesPerSecond = max(c.bytesPerSecond, float64(s.bytes)/crossing.Seconds(), float64(s.inFlight)/took.Seconds())
+	// In a steady stream each piece takes as long as all that is in flight. But a short one may follow others that have crossed already.
+	allCrossing := max(took, s.ahead)
+	c.bytesPerSecond = max(c.bytesPerSecond, float64(s.bytes)/crossing.Seconds(), float64(s.inFlight)/allCrossing.Seconds())
 }
 
 // prove tells jitter from a queue. A load that overfills the link is delayed every time, whereas others' traffic comes and goes.

@@ -194,6 +194,9 @@ func (t *Transfer) send(bytes int64, outbound bool, peers []*rpc.Peer) *Piece {
 	t.inFlight += bytes
 	p.sample = sample{bytes: bytes, inFlight: t.inFlight, load: t.inFlight * w.weights.total / t.share.weight / (1 + t.share.boost)}
 	p.sample.boost = t.share.boost
+	if oldest := slices.IndexFunc(w.pieces, func(other *Piece) bool { return other.transfer == t }); oldest >= 0 {
+		p.sample.ahead = p.sentAt.Sub(w.pieces[oldest].sentAt)
+	}
 	w.pieces = append(w.pieces, p)
 	starts := !w.pinging
 	w.pinging = true

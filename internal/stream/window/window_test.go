@@ -250,3 +250,32 @@ func TestWhatAnAwaitedTransferMayHaveInFlight(t *testing.T) {
 		}
 	}
 }
+
+// The last piece of a table may be a few bytes. Logs are bounded by the rate, which stays too high until the link is seen to be full.
+func TestAShortPieceBehindOneThatHasCrossedDoesNotInflateTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkRate, longBytes = 4 << 20, 64 << 10
+		defer time.Sleep(time.Minute)
+		network := rpctest.NewNetwork()
+		own, far := network.Endpoint(t, "own"), network.Endpoint(t, "far")
+		defer own.Close()
+		defer far.Close()
+		network.SetBandwidth("own", linkRate)
+		far.Handle(write, func(call rpc.Call, _ []byte) { call.Reply(nil) })
+		w, peer := New(own), own.Peer("far")
+		transfer := w.Begin(admission.Flush)
+		defer transfer.End()
+		send := func(bytes int64) {
+			piece := transfer.SendOut(bytes, peer)
+			_, err := peer.Call(t.Context(), write, nil, zeros[:bytes])
+			piece.Done(err)
+		}
+		send(1) // It connects.
+		go send(longBytes)
+		time.Sleep(time.Second*longBytes/linkRate - ms)
+		send(40)
+		if rate, _ := w.BytesPerSecond(); rate > 2*linkRate || rate < linkRate/2 {
+			t.Errorf("the link is taken to carry %d bytes a second", rate)
+		}
+	})
+}
