@@ -79,6 +79,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [quick-takeover](quick-takeover.md) | Appends renew a short lease, replay overlaps it and reads from memory, and a doubtful tail is appended again, not flushed. **Partly reversed:** the lease is gone ([stamps](stamps.md)). |
 | [after-a-failover](after-a-failover.md) | Successors replay an overdue owner's log, routers send them the backlog in parts, and memory is kept ready for it. |
 | [few-commits](few-commits.md) | A stopped range waits for at most two commits, since the managers fence, seal and allocate for its next owner. |
+| [shared-logs](shared-logs.md) | A split flushes nothing. Its parts share the sealed log, and a holder of that sends each only its own rows. |
 | [handover](handover.md) | A range that moves seals a short log for its next owner, and does not flush while requests wait. **Partly replaced** by [few-commits](few-commits.md) and [budget-for-changes](budget-for-changes.md). |
 | [slow-releases](slow-releases.md) | A split whose last flush is too slow ends as a move, and jitter does not shrink the window for flushes. |
 | [exit-port](exit-port.md) | A crash is noticed by a port that closes before the process's memory is freed. |
