@@ -48,6 +48,24 @@ The rest is mostly the slow routers' own round trips, of which each needs two or
 | Have a medium body ask whenever its window is full. | The worst share fell from 24% to 5%. |
 | Count a body that has been asked for as an answer in the network. | It was released too soon, and neighbours waited for 0.58 s. |
 
+## On real processes
+
+These are three runs each, by turns, on 32 cores and three nodes. The earlier build lacks these changes and [the gate for uploads](whole-uploads.md). The host took up to 3% of the generator's time in its runs, and up to 5% in the later build's first.
+
+| closed loop, for 3 to 8 s | before, requests/s | after | p99 before, ms | after |
+| --- | --- | --- | --- | --- |
+| `depots` on disk, 2,048 clients, thousands | 147, 145, 153 | 142, 148, 165 | 33, 35, 31 | 36, 34, 29 |
+| `depots` in memory, 4,096 clients, thousands | 153, 154, 171 | 144, 162, 175 | 90, 82, 76 | 92, 74, 72 |
+| puts of 1 MiB in memory, 1,024 clients | 655, 1,739, 2,080 | 1,357, 2,044, 2,157 | 5,112, 3,408, 2,228 | 3,342, 3,342, 3,080 |
+| puts of 16 MiB in memory, 8 clients | 86, 91, 89 | 85, 93, 92 | 262, 156, 125 | 123, 121, 111 |
+| puts of 1 MiB on disk, 64 clients | 552, 482, 511 | 480, 455, 480 | 705, 352, 918 | 672, 500, 541 |
+
+The last row may be a cost of about 6%, which runs of 3 s cannot settle.
+
 ## What is left
+
+Of the first 200 shapes, 39 cases failed before and two fail now. Both are [of jitter](bugs/jitter-holds-requests.md), and had passed before.
+
+The resting budget let a calm owner on a link of 750 kB/s grant its routers two seconds of that link, which caused failovers in the simulation of a hot depot. So many calm routers now share only what a range has served in 0.1 s.
 
 The 1.75 was chosen on the marked shapes, and the margin is thin. With 1.65, 1.85 or 2, the neighbour of seed 193 waits for 0.30 to 0.37 s, where 0.3 is allowed. Its writes of 53 KB cross a link of 3.6 MB/s three times, each behind two or three others.

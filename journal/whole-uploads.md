@@ -31,3 +31,12 @@ The gate replaces the wait of each chunk for the pool `forwarded`, which served 
 | case | before | after |
 | --- | --- | --- |
 | 200 clients, 8 MiB, syncs of 0.1 s, on three cores | none in 120 s, with 1,344 MB stored | 40 in 16 s, with 348 MB stored for their 335 |
+| 1,000 clients, 4 MiB, sound disks, for 12 s on busy cores | 27, with 785 MB stored for their 113 | 218, with 958 MB stored for their 914 |
+
+Each is one run. The second row's later build also has [the changes to credit](credit-at-the-limits.md#on-real-processes), whose entry times both together on a quiet machine.
+
+The gate first had half of the transfers' memory, which is exactly what their fair shares add up to. An upload that began while another was ending then split its chunk, and a test failed under the race detector. It now has a third.
+
+## What is left
+
+A refused upload's body is still read and thrown away, since a client that is sending hears no answer. Uploads of over 32 MiB advance together in their middles, though none is refused there until it has waited for a minute.

@@ -151,6 +151,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [late-quota](late-quota.md) | A quota did not take hold, or lost its hold, while ranges changed hands. | fixed |
 | [many-nodes](many-nodes.md) | On 600 starved nodes, a small request was refused at every try for over 10 s. | fixed |
 | [uneven-credit](uneven-credit.md) | With hundreds of front-ends, an account gets less than its share of a saturated owner. | fixed |
+| [jitter-holds-requests](jitter-holds-requests.md) | Jitter holds requests for over a second at an owner that has room, in a model. | open |
 | [slow-syncs-starve-range](slow-syncs-starve-range.md) | A range served a few percent of its load once syncs took 0.1 s. | fixed |
 | [starved-upload](starved-upload.md) | In a crowd, an upload was refused for minutes while later ones were served. | fixed |
 | [narrowed-split](narrowed-split.md) | A surge's writes wait for over 10 s if its owner's link narrows during the split. | **a part is open** |

@@ -27,6 +27,8 @@ A request that finds its range with room to spare shows what the disks take. Twi
 | 10 kB | 6.6 | 2.1 |
 | 63 kB | over 20 | 3.0 |
 
+On real processes, with 1,000 clients and rows of 63 kB, a range took 16 a second before and 123 after, in one run each on busy cores.
+
 `TestSyncsThatBecomeSlowDoNotShrinkARangesRate`, in the model, failed on all of its twelve shapes.
 
 ## Cost and limits

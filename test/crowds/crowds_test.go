@@ -16,6 +16,7 @@ import (
 	"strake/internal/wait"
 	"strake/test/cluster"
 	"strake/test/harness"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -73,6 +74,7 @@ func TestACrowdOfUploadsEndsOneAfterAnother(t *testing.T) {
 					return err
 				})
 				stored := (c.Disk(id).UsedBytes() - before) / int64(tc.bytes)
+				margin.Note(t, "the uploads' worth that a disk took", stored, 2*int64(tc.enough))
 				if succeeded < tc.enough || stored > 2*int64(tc.enough) {
 					t.Errorf("%d uploads succeeded in %v, and a disk took %d uploads' worth", succeeded, took, stored)
 				}
@@ -98,6 +100,7 @@ func TestSlowSyncsAreSharedByManyWrites(t *testing.T) {
 				slowDownDisks(c)
 				untilEnough(1, 20, time.Minute, write)
 				succeeded, took := untilEnough(clients, enough, 20*time.Second, write)
+				margin.Note(t, "the time for all the writes", took, 6*time.Second)
 				if succeeded < enough || took > 6*time.Second {
 					t.Errorf("%d writes succeeded in %v", succeeded, took)
 				}

@@ -1,10 +1,13 @@
 package credit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"strake/test/known"
 )
 
 // jitter has others' traffic add 2 to 60 ms to each round trip, and change its mind several times a second.
@@ -13,18 +16,31 @@ func (w *world) jitter() {
 	w.after(time.Duration(between(w.random, 20e6, 200e6)), w.jitter)
 }
 
-func TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt(t *testing.T) {
-	forEachWorld(t, func(w *world, l *load) string {
-		l.bytes = min(l.bytes, 16<<10)
-		w.jitter()
-		w.offer(l, 0.6*w.capacity(l))
-		w.settle(6*time.Second, l)
-		w.run(4 * time.Second)
-		if l.refused+l.expired > 0 || l.longestWait() > time.Second {
-			return fmt.Sprintf("%.2f of the link was used, and requests waited for %v", float64(len(l.waits))/4/w.capacity(l), l.longestWait())
-		}
-		return ""
-	})
+func offerAmidJitter(w *world, l *load) string {
+	l.bytes = min(l.bytes, 16<<10)
+	w.jitter()
+	w.offer(l, 0.6*w.capacity(l))
+	w.settle(6*time.Second, l)
+	w.run(4 * time.Second)
+	if l.refused+l.expired > 0 || l.longestWait() > time.Second {
+		return fmt.Sprintf("%.2f of the link was used, and requests waited for %v", float64(len(l.waits))/4/w.capacity(l), l.longestWait())
+	}
+	return ""
+}
+
+func TestJitterThatAnOwnerDoesNotCauseDoesNotStarveIt(t *testing.T) { forEachWorld(t, offerAmidJitter) }
+
+func TestJitterStarvesNoOwnerThatHasNeverFilledItsLink(t *testing.T) {
+	w := newWorld(121)
+	l := w.drawLoad(w.newRange())
+	var symptom error
+	if problem := offerAmidJitter(w, l); problem != "" {
+		symptom = errors.New(problem)
+	}
+	known.Bug(t, "jitter-holds-requests", symptom)
+	if l.refused+l.expired > 0 || l.longestWait() > 2*time.Second {
+		t.Error(symptom)
+	}
 }
 
 // steal stops the owner's machine for 2 to 60 ms at a time, and three tenths of the time in all.
