@@ -68,6 +68,8 @@ A short run also hides this design's price. Each document would be written a sec
 - **Allocating documents' files ahead.** It would spare the fourth request, which is about 2% of the disk.
 - **A journal for small blobs, with its own index and collector.** It is the only way to share syncs and write each byte once. By the table it could raise the rate that holds by up to a fifth, if new documents were also kept in memory. It would not reach 150,000/s.
 
+[A later entry](blob-turns.md) changes the order of the requests instead.
+
 Three replicas on three disks, as any real cluster has them, would each see a third of this load.
 
 ## Why a long saturated run serves less than a short one
