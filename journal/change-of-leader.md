@@ -111,4 +111,7 @@ The rule on traffic rests on this: a link that has narrowed carries less than it
 It does not apply below 100 kB a second, nor to a leader that has never had prompt probes, which has no usual traffic to go by. We first took the mean as usual, but the real leader sent three times as much in one sample of five, so it is the median.
 A leader with round trips of about 0.3 s and over a thousand calls a second now keeps the lead.
 
-`TestALeaderTellsItsOwnTrafficFromABadLink`, `TestAResigningLeaderWaitsForASlowChangeOnlyWhileItHearsTheOwner` and `TestAFewChangesAreToldAtOnceAndAStormAtABoundedRate` force these cases in virtual time.
+`TestALeaderTellsItsOwnTrafficFromABadLink`, `TestAResigningLeaderWaitsForASlowChangeOnlyWhileItHearsTheOwner` and `TestAFewChangesAreToldAtOnceAndAStormAtABoundedRate` force these cases in virtual time. `TestASlowLeaderThatResignsFailsNoRangeOver` has a split that takes well over a second to end. It had a failover in 19 runs of 20 with the old wait, and in none of 100 now.
+
+A harsher simulation still has failovers. It gave every leader 40 kB/s for 30 nodes and 30 routers, had 24 operators reshape without a pause, and changed the leader every 4 s. Owners then waited so long for new extents that they were failed over for not writing, which needed the same leader, and writes waited for up to 43 s.
+A range should probably not be blamed while it waits for the leader. That was not built, and that simulation is not kept as a test. None of this has been run at 225,000 requests/s.

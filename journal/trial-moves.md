@@ -35,15 +35,17 @@ We had meant the trial to replace the rules for a fall in what is served, for se
 
 ## On real processes
 
-The lab has three cases of full links: `busy`, `narrowed` and `throttled`. These are single runs on four cores, of which the lab's switch takes about half. So all but those of `throttled` were void, with the host 76 to 82% busy.
+The lab has three cases of full links: `busy`, `narrowed` and `throttled`. Each figure is one run on four cores, of which the lab's switch takes about half. So all but those of `throttled` were void, with the host 76 to 88% busy.
 
 | gap, s | d3d1c812 | with splits that share their log |
 | --- | --- | --- |
 | `throttled` | 3.4 | 5.0 |
-| `narrowed` | | 7.0 |
-| `busy` | | 4.5 |
+| `narrowed` | 10.5 | 7.0 and 7.5 |
+| `busy` | 19.4 | 4.5 and 4.7 |
 
 In `throttled` the range left in about a second. The narrowed node is a front-end too, and the gap is probably that of its own clients, who wait 4 s for an attempt.
+In `narrowed` the owner was called unreachable before it had reported a queue, and in the one log that we read the next owner then had the range for a second before it was split. A surge that is found sooner behind fifteen routers would save most of that.
+A `surge` of 1,300 requests/s on 20 nodes was too much for those cores, and had gaps of 21 s in both builds. Nearly all of its moves, 16 before and 50 now, fled machines that the host had starved.
 
 Our first form of the other two had gaps of 11 to 33 s in both builds, and was wrong. Its data was loaded before the links were narrowed, so the cluster had measured 24 MB/s and called every full link faulty. The surge's generator was also still writing its 30 MB when the surge was due.
 The first of those faults can happen outside the lab, to a cluster whose links all become slower, for up to twenty minutes.
