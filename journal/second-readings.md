@@ -91,7 +91,7 @@ These tests changed after d3d1c812, and were read by someone who had written non
 | The marked tests of `refused-rename-stops-copy`, `long-rename-enters-new-directory`, `cpp-sdk-hangs` and `old-seal-passes-failover` | Each became a table of cases, with no mark. | Stricter. Each has the old case, and now demands one outcome. |
 | `TestAReaderThatHasFallenBehindTheFeedGoesOn` | It demanded that the file in a reader's token stay. It now follows Python's reader, and demands that it find every file that is still to be kept. | Stricter in what a reader gets. The token's own file may go, if the rest of its hour goes too, and another test holds that. |
 | `TestARuleWhoseContainerHasGoneIsNotStalled` | It expects two stalled rules and not three, since the feed has one fewer. | As strict. It still demands every rule, and then none. |
-| Six tests of the partition manager that slow a split by its flush | They run at format 9, since a split at format 10 has no flush. | As strict there, but they no longer covered format 10. Run at that format, one lost its promise that a range soon leaves a second bad owner, and one that each part gets a server. Their author was asked for cases at format 10. |
+| Six tests of the partition manager that slow a split by its flush | They run at format 9, since a split at format 10 has no flush. | As strict there, but they no longer covered format 10. Run at that format, one lost its promise that a range soon leaves a second bad owner, and one that each part gets a server. The first promise has a test at format 10 again, and so has the split whose owner limps. |
 | `TestAFailureAtEachStepOfEachChange` | It has both kinds of split. | Stricter. |
 | `TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly` | The flood begins 1.9 s earlier, and must be refused. Its own requests may wait for 2 s, and not for about 20 ms. | The same for the light tenant and for the rate served. **Weaker for the heavy one,** which is the new policy. |
 | `TestABacklogThatCanBeServedInTimeIsNotShed`, `TestClientsThatCatchUpWaitNoLongerThanThatTakes`, `TestACrowdThatComesStraightBackGetsFewRefusals` | They allow fewer refusals or none, demand 95% of the rate and not 85%, and have larger crowds. | Stricter. The last no longer demands refusals of a crowd that can be served in time. |
