@@ -16,6 +16,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/test/cluster"
+	"strake/test/margin"
 	"strake/test/must"
 )
 
@@ -67,6 +68,7 @@ func press(ctx context.Context, addr string, connections int, request string) {
 // would wait as long as the hog's, however quick or slow the machine is.
 func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
 	const rows, connections, victimCalls = 100, 1800, 150
+	const leastHogWait, leastVictims = 10 * time.Minute, 30 // In all. On a slow machine credit keeps most of the backlog from an owner, so it may take many rounds.
 	t.Setenv("GOMAXPROCS", "1")
 	c := start(t)
 	hog, victim := neighbours(t, c)
@@ -97,25 +99,24 @@ func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
 				press(ctx, hostOf(t, n.Table), connections, tc.request+signature+protocol)
 			}
 		}
+		var hogs, victims waits
+		hogBefore, victimBefore := waitsOf(t, c, "hog", tc.class), waitsOf(t, c, c.Account, tc.class)
 		c.Await("the hog to overload "+tc.where, func() error {
-			began := time.Now()
-			hogBefore, victimBefore := waitsOf(t, c, "hog", tc.class), waitsOf(t, c, c.Account, tc.class)
 			for i, first := 0, time.Now(); i < victimCalls && time.Since(first) < siegeLength; i++ {
 				if _, err := victim.Tables.NewClient("rows").UpsertEntity(t.Context(), []byte(`{"PartitionKey":"p","RowKey":"r"}`), nil); err != nil {
 					t.Fatalf("beside an overload of %s, call %d: %v", tc.where, i, err)
 				}
 			}
-			hogs, victims := waitsOf(t, c, "hog", tc.class).since(hogBefore), waitsOf(t, c, c.Account, tc.class).since(victimBefore)
-			backlog := hogs.seconds / time.Since(began).Seconds()
-			t.Logf("%s: beside a backlog of %.0f, the victim waited for %v on average, and the hog for %v", tc.where, backlog, victims.mean(), hogs.mean())
-			if backlog < connections/2 {
-				return fmt.Errorf("only %.0f of its requests wait", backlog)
-			}
-			if victims.mean() > hogs.mean()/2 {
-				t.Errorf("the victim has borne the overload of %s", tc.where)
+			hogs, victims = waitsOf(t, c, "hog", tc.class).since(hogBefore), waitsOf(t, c, c.Account, tc.class).since(victimBefore)
+			t.Logf("%s: %.0f of the victim's have waited for %v on average, and %.0f of the hog's for %v", tc.where, victims.count, victims.mean(), hogs.count, hogs.mean())
+			if hogs.seconds < leastHogWait.Seconds() || victims.count < leastVictims {
+				return fmt.Errorf("%.0f of its requests have waited, and %.0f of the victim's", hogs.count, victims.count)
 			}
 			return nil
 		})
+		if margin.Note(t, "the victim's mean wait at "+tc.where, victims.mean(), hogs.mean()/2); victims.mean() > hogs.mean()/2 {
+			t.Errorf("the victim has borne the overload of %s", tc.where)
+		}
 		stop()
 	}
 }
