@@ -154,7 +154,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [jitter-holds-requests](jitter-holds-requests.md) | Jitter holds requests for over a second at an owner that has room, in a model. | open |
 | [slow-syncs-starve-range](slow-syncs-starve-range.md) | A range served a few percent of its load once syncs took 0.1 s. | fixed |
 | [starved-upload](starved-upload.md) | In a crowd, an upload was refused for minutes while later ones were served. | fixed |
-| [narrowed-split](narrowed-split.md) | A surge's writes wait for over 10 s if its owner's link narrows during the split. | **a part is open** |
+| [narrowed-split](narrowed-split.md) | A surge's writes wait for over 10 s if its owner's link narrows during the split. | fixed |
 | [format6-overload](format6-overload.md) | At format 6, an overloaded range serves little and keeps failing over. | fixed |
 | [late-stamp-wait](late-stamp-wait.md) | A read of a row was answered after 10.5 s. | fixed |
 | [late-small-download](late-small-download.md) | A read of a few hundred bytes was answered after up to 31 s. | fixed |

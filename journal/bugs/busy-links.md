@@ -85,6 +85,13 @@ Neither was kept. They are the commits "Try leaving a cluster alone while most o
 
 With the fix of [resting-range-stays](resting-range-stays.md), 9 runs of 33 had a wait of over 10 s, and the worst was 29.6 s. Just before it, 5 of 25 did, and the worst was 16.8 s. These samples do not show a change, and in twenty runs whose events were kept that fix's rule made at most one move.
 
+## With shared logs
+
+A split [no longer flushes](../shared-logs.md), a server that has had to pace its writes leaves large rows in its logs, and a link is no longer overrated for the sake of a table's last few bytes. That entry has each step's figures.
+The median of the longest waits is now 1.4 s, but 1 run of 30 had 11.1 s, so the test keeps its mark. That run's long wait was in the range that has the secrets, which never leaves values in its log. Its writes were paced behind a slow flush, and it was split three times in 8 s.
+It could leave them there while its log has no secret. That was not built: a backup copies whole extents, and one that the manager has sealed may end with a record that no flush has seen.
+In the lab's `busy`, with a quarter of a core for each node, the gap was 27 s with shared logs and without.
+
 ## Left
 
 With [a stated rate](../full-links.md) no wait had passed 5.1 s in fifteen runs, which may have been luck. No wait is bounded under a load that the links cannot carry.

@@ -49,9 +49,21 @@ Just before and after the rate was measured, 2 runs of 32 and none of 32 had one
 
 After [resting-range-stays](resting-range-stays.md) was fixed, a link that narrows 1.5 s into the surge spoilt the split in 4 runs of 30, against 4 of 31 before, and the longest waits were 6.7 and 8.6 s. One other run of that case had 16.5 s, and its events were not kept.
 
+## With shared logs
+
+A split [no longer flushes](../shared-logs.md), so an owner whose link has narrowed has only to answer one order. If it is found dead first, the next owner replays the log and is split at once.
+
+The test then passed 100 times running, and its mark is gone. So did `TestASurgeIsServedInTimeThoughItsOwnersLinkNarrowsBeforeTheSplit`, which has the earlier faults.
+
+| the fault, ms into the surge | 0 | 150 | 300 | 400 | 550 | 650 | 1,100 | 1,300 | 1,500 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| longest wait in the median run, s | 3.1 | 3.0 | 3.4 | 3.7 | 5.2 | 4.9 | 0.9 | 0.9 | 0.9 |
+| in the worst | 5.7 | 3.9 | 4.6 | 6.4 | 8.8 | 7.7 | 3.3 | 2.9 | 2.6 |
+
+With faults at 0 to 0.55 s, the first design still had a wait of 10.2 s in 48 clusters. After the failover every part read the first owner's extent whole, since its end was in doubt. `TestNoPartWaitsForATailThatTheOwnerWhichWasSplitHadAppendedAgain` failed before that was mended.
+
 ## Left
 
-The retry of a write that has timed out goes behind the backlog, and nothing keeps the two within 10 s. So that test keeps its mark.
-
-Waking requests by their age [was tried](#tried-and-failed). A retry could also be given the place of the write that it repeats, as [an upload is](starved-upload.md). That was not tried, for want of time.
-An upload's place is kept by its owner. These writes wait at front-ends, a retry may reach another, and the range changes owners meanwhile, so it would need a new protocol.
+The worst cases wait up to 2.3 s for the owner to be found dead, with the range stopped. Giving its yield a deadline would save some of that, but would also fail over an owner that is only swamped, so it was not tried.
+In the lab's `narrowed`, with a quarter of a core for each node, the gap fell from 19 to 25 s to 7.6, 17.3 and 6.7. The second of those runs was void, and lost 48 s of processor time to its host. They came before the last changes, and were not repeated.
+A cluster splits as it used to until it is finalized at format 10. The retry of a write that has timed out still goes behind the backlog.

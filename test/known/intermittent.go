@@ -3,7 +3,6 @@ package known
 // Intermittent lists the tests whose bug need not show in every run, each with the reason.
 // Every other marked test fails if its bug does not show. An entry covers the test's subtests too.
 var Intermittent = map[string]string{
-	"TestASurgeIsServedInTimeThoughItsOwnersLinkNarrowsDuringTheSplit":  "it depends on how far the split has got when the link narrows",
 	"TestWritesAreServedInTimeThoughARackIsLostFromBusyLinks":           "it depends on how evenly the splits divide the load",
 	"TestAFailoverUnderAVerySlowLeaderPassesOverServersThatLackTheTime": "it depends on how slow the commits are that it draws",
 	"TestManyBlobsAreWrittenWithoutALeader":                             "the room that is left depends on which extents are open when the leader dies",

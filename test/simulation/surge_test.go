@@ -14,7 +14,6 @@ import (
 	"strake/internal/partition"
 	"strake/internal/wait"
 	"strake/internal/wire"
-	"strake/test/known"
 )
 
 func (c *cluster) newFronts(count int) (fronts []*front) {
@@ -49,11 +48,11 @@ func (c *cluster) longestWaitUnder(fronts []*front, perSecond, bytes int, length
 	return slices.Max(waits)
 }
 
-// The range is offered twice what one link carries. The race detector would take minutes over that.
-func TestASurgeIsServedInTimeThoughItsOwnersLinkNarrowsDuringTheSplit(t *testing.T) {
-	const link, bytes, capacity, admitted = 4 << 20, 40_000, 34, 25 * time.Second
-	var symptom error
-	for _, at := range []time.Duration{1500, 1300, 1100, 650} {
+// surgeOnNarrowingLink offers a range twice what one link carries, and makes its owner's link twenty times slower
+// so many milliseconds into that. The race detector would take minutes over it.
+func surgeOnNarrowingLink(t *testing.T, milliseconds ...time.Duration) {
+	const link, bytes, capacity = 4 << 20, 40_000, 34
+	for _, at := range milliseconds {
 		simulate(t, shape{Racks: 5, NodesPerRack: 3, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
 			c.narrowLinks(link)
 			fronts := c.newFronts(10)
@@ -61,15 +60,19 @@ func TestASurgeIsServedInTimeThoughItsOwnersLinkNarrowsDuringTheSplit(t *testing
 			owner := c.ranges()[0].Owner
 			time.AfterFunc(at*time.Millisecond, func() { c.network.SetBandwidth(owner.Addr, link/20) })
 			longest := c.longestWaitUnder(fronts, 2*capacity+capacity/10, bytes, 15*time.Second)
-			if longest > maxGap {
-				symptom = fmt.Errorf("a write waited for %v", longest)
-			}
-			if longest > admitted {
-				c.Error(symptom)
+			if c.Logf("with the fault at %d ms, a write waited for %.1f s", at, longest.Seconds()); longest > maxGap {
+				c.Fail()
 			}
 		})
 	}
-	known.Bug(t, "narrowed-split", symptom)
+}
+
+func TestASurgeIsServedInTimeThoughItsOwnersLinkNarrowsDuringTheSplit(t *testing.T) {
+	surgeOnNarrowingLink(t, 1500, 1300, 1100, 650)
+}
+
+func TestASurgeIsServedInTimeThoughItsOwnersLinkNarrowsBeforeTheSplit(t *testing.T) {
+	surgeOnNarrowingLink(t, 550, 400, 300, 150, 0)
 }
 
 // No router sees more than a few of the requests, so only the owner's grants can hold them back.
