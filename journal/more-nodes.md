@@ -99,6 +99,22 @@ That is about 2% of all packets. The machine was too busy to show the processor 
 With fewer than six racks, a log that had been idle for a moment announced its acknowledged length 50 ms later, even if it had been written since. At 2,500 requests/s on ten nodes that was 0.42 calls a request, of 4.6. Each append now puts the announcement off, since the next says the same.
 In one pair of runs on a crowded machine they fell from 0.30 to 0.17. A log that is written less often than that still announces each write.
 
+## All of it together
+
+646b42de ran by turns with the same build less these changes, in memory on 32 processors, for 5 or 6 s a run. The hot depot began in the first second at 90,000/s, so the p99 of ten nodes is that of its splits.
+The share that the host stole is in brackets where it was over 1%. The first run without the changes was the first on its machine. No request failed, and no answer was wrong.
+
+| | µs a request, without | with | median, ms, without | with | p99, without | with |
+| --- | --- | --- | --- | --- | --- | --- |
+| ten nodes at 2,500/s | 1,050, 764, 782 | 751, 713, 724 | 1.06, 0.70, 0.74 | 0.70, 0.67, 0.74 | 3.5, 2.3, 1.9 | 2.2, 2.0, 2.2 |
+| ten nodes at 90,000/s | 238 (6%), 238, 237 (4%) | 228 (3%), 237, 235 (3%) | 57, 2.6, 2.9 | 3.1, 2.2, 2.8 | 467, 36, 16 | 59, 37, 38 |
+| three nodes at 90,000/s | 154, 152, 157 | 153, 152, 153 | 2.8, 2.8, 2.9 | 2.8, 2.8, 2.8 | 9.2, 7.6, 8.5 | 8.5, 8.5, 9.0 |
+
+So a light load is about 7% cheaper, and the ratio is 1.54 as before. The changes for large clusters cannot show here, and had not been run on 600 nodes when this was written.
+
+**Three nodes also miss 150,000 requests/s.** Offered that for 25 s, they served 143,500, 148,400 and 149,900, with a p99 of 1,212, 295 and 80 ms, while the host stole at most 1%. The nodes and the generator then use 25 of the 32 processors, which are [worth about 20](what-a-core-is-worth.md).
+A profile at that rate had under 4 of 131 µs in the kernel's sockets between nodes, so nothing in this entry could have helped there.
+
 ## What stands in the way
 
 A client's write is ten messages and a read is six, and the checks of ownership and of clocks need them all. At 9,000 requests/s a node, two of them seldom go to one peer within a pass.
