@@ -109,9 +109,11 @@ Both failures needed one process to be late by some tens of milliseconds. Starvi
 - **`TestDemo`** took over 90 s to prepare what takes 6 s alone. It was not changed.
 - **The tests of memory** had less room than we thought: on busy cores the largest batches took 122 to 135 MiB of 128. [Ten of those MiB](bugs/memory.md#pages-that-only-the-start-touched) were pages that only the start had touched.
 - **`TestARenameIsFinishedAfterItsFrontendIsKilled`** waits 10 to 20 s for the rename's locks to lapse and for a front-end to look. The rest is about 45 s of processor time under the race detector, so it fails if it gets under 0.6 cores for over a minute. We suspected the test's own listings, but a profile gives them about an eighth, and no part of the product more. It was not changed.
-- **`TestAFailoverUnderAVerySlowLeaderPassesOverServersThatLackTheTime`** can fail, though it has not in 1,183 runs. Its worst of 522 more was again 11.4 s of 12. Each leg of a commit takes a drawn time of up to 1.8 s. With every draw in its upper half none of 80 runs failed, in its upper quarter 7, and at its top 17, with up to 14.8 s.
-  In three such runs the death was noticed after 1.9 to 2.6 s, the fence took 1.8 s, and the takeover's one sync 7.5 to 8.3 s, of which its own commit explains at most 3.6. The rest is the wait for the mirror, which we did not trace further. We put the chance at under one run in 1,000. It belongs to [the open bug](bugs/patient-leader.md), and the test was not changed.
+- **`TestAFailoverUnderAVerySlowLeaderPassesOverServersThatLackTheTime`** **still fails by chance.** Its worst of 522 more runs was again 11.4 s of 12, and we put the chance at under one in 1,000. But on later code one of 411 failed, with 13 s, and six more came within a tenth of the limit, against two of the 522. Each leg of a commit takes a drawn time of up to 1.8 s. With every draw in its upper half none of 80 runs failed, in its upper quarter 7, and at its top 17, with up to 14.8 s.
+  In three such runs the death was noticed after 1.9 to 2.6 s, the fence took 1.8 s, and the takeover's one sync 7.5 to 8.3 s, of which its own commit explains at most 3.6. The rest is the wait for the mirror, which we did not trace further. It belongs to [the open bug](bugs/patient-leader.md), and the test was not changed.
 - **`TestAnOverloadIsBorneByWhoeverCausesIt`**, in its new form, failed 4 runs of 4 on busy cores, and needed up to five rounds on quiet ones. It waited for 900 of the hog's commands to queue at the owner at once, but credit keeps most of them at the routers.
   It now adds its rounds up, until the hog has waited for ten minutes in all and the victim 30 times, and makes the same comparison. With one core each, four runs passed with at most 18% of the limit. With service in order of arrival, three runs failed both cases, at 141 to 196%.
+
+The tests that came with the work on speed were repeated with the shuffled scheduler, up to 300 times each and the dearest under ten. Only `TestAHotDepotOnBusyOwnersIsSpread` failed, in 4 runs of 12, and in none of 57 once calm routers were granted less. The other simulations had about 10 s each, twice, with no failure.
 
 As an ordinary user with an empty home, in a fresh clone, the runner fetched the modules and built the earlier releases by itself. The 260 tests of the packages that use limits, priorities, owners or `/proc` then passed, but for one that needed a module while we had cut the network off. It passed once it had that.

@@ -91,10 +91,13 @@ These tests changed after d3d1c812, and were read by someone who had written non
 | The marked tests of `refused-rename-stops-copy`, `long-rename-enters-new-directory`, `cpp-sdk-hangs` and `old-seal-passes-failover` | Each became a table of cases, with no mark. | Stricter. Each has the old case, and now demands one outcome. |
 | `TestAReaderThatHasFallenBehindTheFeedGoesOn` | It demanded that the file in a reader's token stay. It now follows Python's reader, and demands that it find every file that is still to be kept. | Stricter in what a reader gets. The token's own file may go, if the rest of its hour goes too, and another test holds that. |
 | `TestARuleWhoseContainerHasGoneIsNotStalled` | It expects two stalled rules and not three, since the feed has one fewer. | As strict. It still demands every rule, and then none. |
-| Six tests of the partition manager that slow a split by its flush | They run at format 9, since a split at format 10 has no flush. | As strict there, but they no longer covered format 10. Run at that format, one lost its promise that a range soon leaves a second bad owner, and one that each part gets a server. The first promise has a test at format 10 again, and so has the split whose owner limps. |
+| Six tests of the partition manager that slow a split by its flush | They run at format 9, since a split at format 10 has no flush. | As strict there, but they no longer covered format 10. Run at that format, one lost its promise that a range soon leaves a second bad owner, and one that each part gets a server. The first promise has a test at format 10 again, and so has the split whose owner limps. By its author's account the second case cannot arise there. |
 | `TestAFailureAtEachStepOfEachChange` | It has both kinds of split. | Stricter. |
 | `TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly` | The flood begins 1.9 s earlier, and must be refused. Its own requests may wait for 2 s, and not for about 20 ms. | The same for the light tenant and for the rate served. **Weaker for the heavy one,** which is the new policy. |
 | `TestABacklogThatCanBeServedInTimeIsNotShed`, `TestClientsThatCatchUpWaitNoLongerThanThatTakes`, `TestACrowdThatComesStraightBackGetsFewRefusals` | They allow fewer refusals or none, demand 95% of the rate and not 85%, and have larger crowds. | Stricter. The last no longer demands refusals of a crowd that can be served in time. |
-| `TestALightFlowIsNotShedForAPauseThatWasNotItsDoing` | Its pause is 1.5 s and not 40 ms, so that the heavy flow is still refused. | The same assertions. The old pause outlasted the wait at which requests were refused, and the new one does not, so it shows less about the light flow. |
+| `TestALightFlowIsNotShedForAPauseThatWasNotItsDoing` | Its pause is 1.75 s and not 40 ms, so that the heavy flow is still refused. | The same assertions. A first form had too short a pause to fail. With one of 1.75 s, its author saw it fail again. |
 | `TestAnOverloadIsBorneByWhoeverCausesIt` | It waited until the hog was refused, and then demanded that the victim was not. It now also demands that the victim's mean wait be under half the hog's. | As strict. With no refusals the old form could not begin, and service in order of arrival fails the new one. |
 | The model of credit | It sends receipts, and excuses no seed. | Stricter. The receipts and their replies are charged to the links. |
+| `TestAnOverloadIsBorneByWhoeverCausesIt`, again | It compares the means over all its rounds, and no longer waits for 900 commands to queue at once. | As strict, by another reader. Service in order of arrival failed both its cases in three runs of three. |
+| `TestEntitiesThatWereLeftInTheLogAreVerifiedAndRestored` | It writes by plain HTTP. | As strict, by another reader. The entities, the rate and the checks are the same. |
+| The simulation's resignation of a leader | It waits for 4 s, as the product does. | It holds, by another reader. |
