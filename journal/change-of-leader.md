@@ -114,4 +114,4 @@ A leader with round trips of about 0.3 s and over a thousand calls a second now 
 `TestALeaderTellsItsOwnTrafficFromABadLink`, `TestAResigningLeaderWaitsForASlowChangeOnlyWhileItHearsTheOwner` and `TestAFewChangesAreToldAtOnceAndAStormAtABoundedRate` force these cases in virtual time. `TestASlowLeaderThatResignsFailsNoRangeOver` has a split that takes well over a second to end. It had a failover in 19 runs of 20 with the old wait, and in none of 100 now.
 
 A harsher simulation still has failovers. It gave every leader 40 kB/s for 30 nodes and 30 routers, had 24 operators reshape without a pause, and changed the leader every 4 s. Owners then waited so long for new extents that they were failed over for not writing, which needed the same leader, and writes waited for up to 43 s.
-A range should probably not be blamed while it waits for the leader. That was not built, and that simulation is not kept as a test. None of this has been run at 225,000 requests/s.
+A range should probably not be blamed while it waits for the leader. That was not built, and the bug is open as [starved-leader-blames-owners](bugs/starved-leader-blames-owners.md), with a smaller simulation as its test. None of this has been run at 225,000 requests/s.

@@ -88,6 +88,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [restart-needs-dns](restart-needs-dns.md) | A node that restarted while DNS was down could not rejoin. | open |
 | [moved-log](moved-log.md) | After a recovery, a forced seal emptied a log that had whole copies on other nodes. | fixed |
 | [no-leader](no-leader.md) | With no leader, the collector ended a range's last blob extent, and spares were missing, stale or all on one dead node. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
+| [starved-leader-blames-owners](starved-leader-blames-owners.md) | Under leaders with starved links, sound owners are failed over, and writes wait for over 40 s, in the simulation. | **open** |
 | [patient-leader](patient-leader.md) | After several changes of leader, a slow one kept the lead, and a split took over 10 s. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [small-quorum](small-quorum.md) | Nobody led while the quorum needed a leader that lost large packets, nor for 99 s after that ended. | a part is not fixed: [a limit](../../docs/guarantees.md#where-the-promises-end) |
 | [rebuild-misses-node](rebuild-misses-node.md) | A rebuild lost writes without asking for `--accept-data-loss`. | fixed |

@@ -7,4 +7,5 @@ var Intermittent = map[string]string{
 	"TestAFailoverUnderAVerySlowLeaderPassesOverServersThatLackTheTime": "it depends on how slow the commits are that it draws",
 	"TestManyBlobsAreWrittenWithoutALeader":                             "the room that is left depends on which extents are open when the leader dies",
 	"TestTwoMembersOfThreeCommitThoughTheLeaderLosesLargePackets":       "it depends on etcd's elections, in real time",
+	"TestOwnersThatWaitForAStarvedLeaderAreNotFailedOver":               "it depends on which changes are under way when each leader resigns",
 }
