@@ -1,7 +1,7 @@
 # The door: wait, and do not shed
 
 **A request waits for its turn before anything is done about it, and is refused only after 2 s. A third of an account's turns go to its oldest request. Connections that find no room wait as bare descriptors.**
-This removes the shedder of [admission](admission.md), with its five constants and its halved rounds.
+This removes the shedder of [admission](admission.md), and its five constants.
 
 ## The problem
 
@@ -52,6 +52,10 @@ These are single runs of `strake bench rows` through one front-end, with all nod
 
 In the second row the backlog was just short enough. Once the rule has been set off there, as a stall may do, it costs refusals for 5 s that waiting would have spared.
 
+**That does not end the collapse.** On a quiet machine, whose generator was quicker, the second row gave 920 a second, against 2,309 with the shedder. With attempts of 300 ms neither build ended its run within 45 s.
+Clients that give up dial again, and 9,000 new connections a second take the whole core before any queue. Our guess is that the limit then falls to its floor, and that the refusals take what is left.
+With 9,000 clients and attempts of 600 ms, single runs served 14 a second as it is, 97 with the wait counted from a request's arrival (47e02057), and 585 with the early refusals held for their turns (f62614c0). A fix would have to make accepting take turns too.
+
 ## Connections
 
 - **The kernel's queue** held 4,096, and dropped the rest unseen. A front-end now goes on accepting.
@@ -59,3 +63,24 @@ In the second row the backlog was just short enough. Once the rule has been set 
 - **One waiting newcomer made every answer end its connection,** and each of those came back as a newcomer. A request then costs three times as much. The chance that an answer does so is now the newcomer's wait over 2 s.
   Our first version counted that wait from the accept. With all descriptors in use the wait is in the kernel, so hardly anybody yielded, and newcomers waited for 12 to 16 s. It now counts from the handshake.
 - **The search for connections to close** took a tenth of a processor at 10,000 of them, and is now put off in proportion.
+
+## What it gained
+
+`depots` ran in memory, on three nodes of a 32-core virtual machine. The share of time that the host stole is in brackets where it was over 2%.
+
+| | with the shedder | now |
+| --- | --- | --- |
+| 2,048 clients: thousands a second | 110 (12%), 127 (16%), 157, 173 | 114 (16%), 144 (5%), 162, 164, 154, 163 |
+| 16,384 clients | 53 (33%), 94 (14%), 130, 115 (3%) | 129, 141 (5%), 139, 147, 140, 139 |
+| their longest wait, s | 5.1, 4.7, 2.6, 3.1 | 0.47, 0.44, 0.70, 0.36, 0.33, 0.66 |
+| 120,000 and 135,000/s, with all nodes paused for 250 ms: the longest wait, s | 1.15, 1.54 | 0.39, 0.41 |
+| 150,000/s for 25 s, with the hot depot | 65,000/s (29%) | a p99 of 9 to 24 ms for 15 s, and then it fell behind, to 1.4 s |
+
+**On a quiet host 16,384 clients get 0.91, 0.90 and 0.85 of the rate of 2,048, and the aim was 0.95.** A request then costs the servers 12 to 24 µs more, and the generator 8 to 13. By the profiles that is spread over cold stacks, sockets and the collector.
+The same cost is why a cluster that has fallen behind still serves about a tenth less. Four times as much work in hand for the loops gained nothing (+0.6% ±2.7), and doubled a light account's wait. Waiting without a stack is the next thing to try.
+
+**An open loop far past capacity** is bounded by its connections. One front-end of one processor and 1 GiB was offered 30,000 and 70,000 rows a second over 9,000 connections. It served 14,800 and 15,400, refused none, and peaked at 776 and 793 MiB. A request waited 0.6 s in its queue.
+With the shedder it served 14,200 and 14,600, peaked at 709 and 758 MiB, and held each of its 503s for about 1.9 s.
+
+**A light account** beside 8,192 clients, on nodes of one or two processors, had reads with a median of 16 to 21 ms under the shedder, which halved the rounds. With whole rounds it was 24 to 29 ms, in four runs each.
+Rounds are therefore halved while over 256 requests wait, which gives 15 to 23 ms. The crowd's rate on those nodes did not fall. On large ones it changed by −3.0% ±3.7. The table above is from before that.

@@ -56,6 +56,9 @@ Counting bodies up to sixteen times did not help. Without the smaller credit, at
 
 The unchanged program also reached 155 MiB in one run with 2,000 senders of queue messages of 40 kB. With as many writers of blobs of 30 kB it reached 115.
 
+Since [waiting writes keep no earlier buffers](waiting-rows-keep-buffers.md), two runs of the script peaked at 207 and 215 MiB, against 237 before. An owner then had 87 MB live and 13 MB of stacks. Its front-end's 570 or so requests held 34 MB of that, in bodies, readers and stacks.
+Most had read their bodies and were waiting for their turns to forward them. They would have to wait unread, and without stacks.
+
 ## Cost
 
 Nothing has been changed.
