@@ -542,6 +542,10 @@ Four generators offered 7,500 requests/s each, for 15 s at a time, and each trie
 So the fault was ours, and it may also explain the 10 ms that spinning seemed to add in the eleventh run. Even within the group, a spinning thread makes a generator late, probably because its loops offer their cores to whatever is queued there.
 Generators now poll in the kernel on five processors of six, which needs no thread. These hosts were too quiet to show whether that keeps the theft down as well.
 
+## The thirteenth run
+
+A split now flushes nothing, an owner reports a surge at once, and fewer reads need their owner's confirmation. Only models have seen those with 200 front-ends. The questions are whether the run then passes, and whether 300,000 requests/s still fail ranges over with no fault.
+
 ## What is left
 
 - No run on 600 nodes has passed. The surge must be split within about a second, and preparing a split at a saturated owner still takes most of that.
