@@ -27,3 +27,5 @@ A file may stay for up to an hour longer. The feed keeps one manifest of a few h
 ## Limits
 
 The reader is not told of the gap, and no server can tell it, since it never sends its token. A token whose manifest 0.9.0 has deleted already stays stranded.
+
+An independent test of the fix found that a reader whose token lies in an hour of which only the last file is left passes over that file. Its changes are older than `--keep`, so the manual's sentence was corrected, and not the code.
