@@ -107,7 +107,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [background-window](background-window.md) | Background transfers share one window, sized by the delay of pings, and logs are bounded by the time to cross the link. |
 | [credit-at-the-limits](credit-at-the-limits.md) | Limits double while nothing queues, jitter is told from a queue by the rate, and routers send receipts for long answers. |
 | [crowds-of-uploads](crowds-of-uploads.md) | A range with many uploads waiting admits more at a time, and a retry keeps its place. |
-| [whole-uploads](whole-uploads.md) | Long uploads begin one after another, and are refused only before their first chunk. |
+| [whole-uploads](whole-uploads.md) | Long uploads from fast clients begin one after another, and an owner refuses only a first chunk. |
 | [slow-clients](slow-clients.md) | A long transfer claims memory a part at a time, and each size of request has its own queue and room. |
 | [the-door](the-door.md) | No backlog is shed that can be served within 2 s, a third of an account's turns go to its oldest request, and surplus connections wait as bare descriptors. |
 | [light-accounts](light-accounts.md) | Under overload a light account's connections are read before the others. |

@@ -39,4 +39,6 @@ The gate first had half of the transfers' memory, which is exactly what their fa
 
 ## What is left
 
+The gate does not hold [a crowd of slow clients](bugs/paced-crowd-passes-gate.md), whose uploads still advance together and can be refused halfway.
+
 A refused upload's body is still read and thrown away, since a client that is sending hears no answer. Uploads of over 32 MiB advance together in their middles, though none is refused there until it has waited for a minute.

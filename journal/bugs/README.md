@@ -188,7 +188,8 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [scans-pass-budget](scans-pass-budget.md) | Scans took a node to twice its memory budget. | open |
 | [waiting-rows-keep-buffers](waiting-rows-keep-buffers.md) | Waiting writes kept buffers that no pool counted. | fixed |
 | [shedding-starves-larger-requests](shedding-starves-larger-requests.md) | Larger requests were refused for as long as a crowd lasted. | fixed |
-| [crowd-completes-no-upload](crowd-completes-no-upload.md) | No upload of a crowd ended. | fixed |
+| [crowd-completes-no-upload](crowd-completes-no-upload.md) | No upload of a crowd ended. | fixed for fast clients |
+| [paced-crowd-passes-gate](paced-crowd-passes-gate.md) | A crowd of uploads at 1 MB/s each advances together, and many get 503 halfway. | open |
 | [crowd-overflows-accept-queue](crowd-overflows-accept-queue.md) | Requests waited for 30 s in the kernel. | fixed |
 
 ## Blobs

@@ -10,8 +10,10 @@ Every upload was begun at once with an equal share of memory, so chunks shrank t
 
 ## Fix
 
-A front-end lets long uploads begin one after another, oldest first, and refuses the rest with their bodies unread. An owner may refuse only an upload's first chunk. The later ones wait, and go before uploads that have not begun.
+A front-end lets long uploads from fast clients begin one after another, oldest first, and refuses the rest with their bodies unread. An owner may refuse only an upload's first chunk. The later ones wait, and go before uploads that have not begun.
 [The design](../whole-uploads.md) has the options and the figures.
+
+The fix is incomplete. A crowd of slower clients [passes the gate](paced-crowd-passes-gate.md), and the front-end then refuses some that are partly stored.
 
 ## Tests
 

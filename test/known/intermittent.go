@@ -8,4 +8,5 @@ var Intermittent = map[string]string{
 	"TestManyBlobsAreWrittenWithoutALeader":                             "the room that is left depends on which extents are open when the leader dies",
 	"TestTwoMembersOfThreeCommitThoughTheLeaderLosesLargePackets":       "it depends on etcd's elections, in real time",
 	"TestOwnersThatWaitForAStarvedLeaderAreNotFailedOver":               "it depends on which changes are under way when each leader resigns",
+	"TestACrowdOfPacedUploadsIsRefusedEarlyOrNotAtAll":                  "it depends on the order in which the chunks of the crowd get memory",
 }

@@ -53,7 +53,7 @@ var suites = []suite{
 			return only("internal/backup", "test/simulation")(p) || strings.HasPrefix(p.path+"/", "test/model/")
 		},
 	},
-	{name: "plain", flags: []string{tenMinutes}, has: only("internal/host")},
+	{name: "plain", flags: []string{tenMinutes}, has: only("internal/host", "test/crowds")},
 	{
 		name: "race-server", flags: []string{"-test.timeout=30m", parallel}, raceServer: true,
 		has: only("test/table", "test/queue", "test/datalake", "test/auth", "test/blob"),
