@@ -191,6 +191,7 @@ What the fixes cost together is recorded [from ee19a51](../first-fix-costs.md) a
 | [crowd-completes-no-upload](crowd-completes-no-upload.md) | No upload of a crowd ended. | fixed for fast clients |
 | [paced-crowd-passes-gate](paced-crowd-passes-gate.md) | A crowd of uploads at 1 MB/s each advances together, and many get 503 halfway. | open |
 | [crowd-overflows-accept-queue](crowd-overflows-accept-queue.md) | Requests waited for 30 s in the kernel. | fixed |
+| [impatient-crowd-collapses](impatient-crowd-collapses.md) | Clients that give up and dial again leave a front-end no time to serve them. | open |
 
 ## Blobs
 
