@@ -546,6 +546,8 @@ Generators now poll in the kernel on five processors of six, which needs no thre
 
 A split now flushes nothing, an owner reports a surge at once, and fewer reads need their owner's confirmation. Only models have seen those with 200 front-ends. The questions are whether the run then passes, and whether 300,000 requests/s still fail ranges over with no fault.
 
+Two later requests for that many machines were refused. Half as many, at half the rate, can still show whether a shared log relieves a real surge, and what twice the load does.
+
 ## What is left
 
 - No run on 600 nodes has passed. The surge must be split within about a second, and preparing a split at a saturated owner still takes most of that.
