@@ -2,6 +2,7 @@ package loop
 
 import (
 	"context"
+	"strake/internal/lab"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,7 @@ func (c *Coroutine) Run(now time.Time) {
 	c.now = now
 	if c.resume() == leaving {
 		c.away.Store(true)
+		lab.Count(4)
 		go c.finishAway()
 	}
 }

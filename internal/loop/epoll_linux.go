@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"strake/internal/lab"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -185,6 +186,10 @@ func (e *Epoll) poll(now time.Time) (any bool) {
 	return any
 }
 
+func (e *Epoll) maySkipPoll(now time.Time) bool {
+	return e.parking.isLightlyLoaded() || !e.parking.isOpen && now.Sub(e.processors.sampledAt) < sampleInterval
+}
+
 func (e *Epoll) reviewLimit(now time.Time) {
 	if g := e.group; e.limit.isDue(now) {
 		e.limit.most = min(g.maxLoops, runtime.GOMAXPROCS(0)) // A program may lower that after it has first used its loops.
@@ -199,7 +204,9 @@ func (e *Epoll) sleep(now time.Time) {
 	count := e.awaitEvents()
 	e.group.noteAwake()
 	e.parking.noteSleep(time.Since(now))
-	e.deliver(count, now)
+	if !e.deliver(count, now) {
+		lab.Count(14)
+	}
 }
 
 // waitQuietly is epoll_wait, unknown to Go's scheduler. It returns -1 if it was interrupted.
@@ -264,7 +271,7 @@ func (e *Epoll) rest(now, until time.Time) (sleep bool) {
 	if until.IsZero() || until.After(latest) {
 		until = latest
 	}
-	if !e.alarmAt.After(now) || until.Before(e.alarmAt) {
+	if !e.alarmAt.After(now) || until.Before(e.alarmAt) || Alarms.On() && e.alarmAt.Sub(now) < min(until.Sub(now)/2, 4*e.parking.meanSleep) {
 		e.alarmAt = until
 		setTimerFD(e.alarm, time.Until(until))
 	}

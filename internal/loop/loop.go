@@ -23,6 +23,7 @@ package loop
 import (
 	"runtime"
 	"slices"
+	"strake/internal/lab"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,12 @@ const (
 // they share cores with the others, and slow those down. See journal/what-a-core-is-worth.md and journal/eager-joins.md.
 func joinBacklog(loops int) time.Duration {
 	const few, least, step, most = 3, 120 * time.Microsecond, 160 * time.Microsecond, 760 * time.Microsecond
+	if joinA.On() && loops == 1 {
+		return 220 * time.Microsecond
+	}
+	if joinB.On() && loops == 2 {
+		return 220 * time.Microsecond
+	}
 	return min(least+time.Duration(max(0, loops-few))*step, most)
 }
 
@@ -105,6 +112,8 @@ func (l *loop) busyFor(now int64) time.Duration {
 type driver interface {
 	// poll wakes the tasks that have events, and reports whether there were any. It does not wait.
 	poll(now time.Time) (any bool)
+
+	maySkipPoll(now time.Time) bool
 
 	// rest is called under the group's lock when the last loop has nothing to do before the given time, which may be zero.
 	// It reports whether the loop is to call sleep. If not, the loop ends, and the driver calls Group.resume at that time.
@@ -169,6 +178,7 @@ func (g *Group) unlockAndAddLoop() {
 		l := new(loop)
 		g.loops = append(g.loops, l)
 		g.mu.Unlock()
+		lab.Count(2)
 		go g.run(l)
 		return
 	}
@@ -176,6 +186,7 @@ func (g *Group) unlockAndAddLoop() {
 	g.loops, g.standby = append(g.loops, l), slices.Delete(g.standby, last, last+1)
 	l.recalled.Store(1)
 	g.mu.Unlock()
+	lab.Count(3)
 	g.driver.recall(l)
 }
 
@@ -279,6 +290,9 @@ func (g *Group) offerCore(l *loop, began time.Time) (now time.Time) {
 	g.driver.offerCore()
 	now = time.Now()
 	l.offersCoreAt = now.Add(pauseAfterOffer(now.Sub(began)))
+	if noOffer.On() {
+		l.offersCoreAt = l.offersCoreAt.Add(150 * time.Microsecond)
+	}
 	return now
 }
 
@@ -304,7 +318,10 @@ func (g *Group) nextPassLocked(l *loop, now time.Time) (_ time.Time, stays bool)
 		}
 		return g.standByLocked(l, now)
 	}
-	now, hadEvents := g.pollLocked(now, false)
+	var hadEvents bool
+	if len(g.loops) > 1 || !g.ready.isEmpty() || !direct.On() || g.driver.processorsAreScarce() || !g.driver.maySkipPoll(now) || g.timers.earliest.Load() <= g.sinceEpoch(now) {
+		now, hadEvents = g.pollLocked(now, false)
+	}
 	others := g.dependableLocked(now) - 1
 	switch {
 	case g.replacesStuckLocked():
@@ -343,6 +360,11 @@ func (g *Group) standByLocked(l *loop, now time.Time) (_ time.Time, recalled boo
 // pollLocked gathers events and timers without the lock, and begins a pass.
 func (g *Group) pollLocked(now time.Time, sleep bool) (_ time.Time, hadEvents bool) {
 	g.polling, g.sleeping = true, sleep
+	if sleep {
+		lab.Count(1)
+	} else {
+		lab.Count(0)
+	}
 	g.ready.began = now // A poll can take as long as many tasks, so the other loops go on with any that the pass has left.
 	g.mu.Unlock()
 	if sleep {

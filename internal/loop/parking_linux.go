@@ -3,6 +3,7 @@ package loop
 import (
 	"errors"
 	"os"
+	"strake/internal/lab"
 	"syscall"
 	"time"
 
@@ -48,6 +49,7 @@ func (p *parking) noteSleep(took time.Duration) {
 
 // wait calls poll whenever the set may have events, until it finds some.
 func (p *parking) wait(poll func() int) (count int) {
+	lab.Count(13)
 	p.setOpen(true)
 	_ = p.poller.Read(func(uintptr) bool { // The relay is never closed.
 		count = poll()

@@ -19,8 +19,9 @@ type portable struct {
 	alarm, watchdog *time.Timer
 }
 
-func (*portable) poll(time.Time) bool { return false }
-func (*portable) yield()              { runtime.Gosched() }
+func (*portable) poll(time.Time) bool        { return false }
+func (*portable) maySkipPoll(time.Time) bool { return false }
+func (*portable) yield()                     { runtime.Gosched() }
 
 func (*portable) processorsAreScarce() bool { return false }
 func (*portable) mayStandBy(int) bool       { return false }

@@ -76,6 +76,12 @@ type batch struct {
 // fetchFirst asks for the memory of all the tasks, and for the working set of the first.
 func (b *batch) fetchFirst() {
 	if !b.stage.isOfRequests() {
+		if batches.On() {
+			for _, t := range b.tasks[:b.count] {
+				prefetch.Of(t).Fetch()
+			}
+			b.tasks[0].fetchWorkingSet()
+		}
 		return
 	}
 	for _, t := range b.tasks[:b.count] {
@@ -146,7 +152,7 @@ func (q *runQueue) take(b *batch, loops int, now time.Time) bool {
 			continue
 		}
 		*b = batch{count: 1, stage: stage, pass: q.pass.Load()}
-		if stage.isOfRequests() {
+		if stage.isOfRequests() || batches.On() {
 			b.count = min(max(list.len()/loops, 1), maxBatch)
 		}
 		list.pop(b.tasks[:b.count])
@@ -163,6 +169,9 @@ func (q *runQueue) take(b *batch, loops int, now time.Time) bool {
 
 // mustWait reports whether the stage's turn has yet to come, or is over.
 func (q *runQueue) mustWait(stage Stage, now time.Time) bool {
+	if stage == Send && !q.opening && oneSend.On() {
+		return true
+	}
 	return stage.isOfRequests() && (q.opening || q.taken[stage] >= minTasks && now.Sub(q.began) >= maxPass)
 }
 

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"strake/internal/lab"
 	"sync/atomic"
 	"time"
 )
@@ -123,6 +124,7 @@ func (t *Task) Detach() {
 	}
 	now := time.Now()
 	g.mu.Lock()
+	lab.Count(5)
 	l.detached = true
 	g.ready.putBack(&l.batch)
 	g.removeLocked(l)

@@ -46,3 +46,11 @@ func (h Handle) Uses(r prefetch.Region) {
 		h.coroutine.working.add(r)
 	}
 }
+
+// AlwaysUses names memory that every run of the task uses. It must come before the first Wake.
+func (t *Task) AlwaysUses(regions ...prefetch.Region) {
+	t.uses = new(workingSet)
+	for _, r := range regions {
+		t.uses.add(r)
+	}
+}

@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"net"
+	"strake/internal/lab"
+	"strake/internal/prefetch"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +20,8 @@ type connection struct {
 	out     *outbox
 	traffic *traffic
 	receive func(frame)
+	memory  prefetch.Region
+	kind    int
 	serves  bool // It receives requests, and takes no more while the caller is not taking the answers.
 
 	reader, writer loop.Task
@@ -37,6 +41,12 @@ func (c *connection) carry(loops *loop.Group, conn net.Conn) error {
 	c.stream, c.broken = socket.NewStream(conn), make(chan error, 1)
 	c.reader.Init(loops, loop.Receive, loop.Func(c.read))
 	c.writer.Init(loops, loop.Send, loop.Func(c.write))
+	var socketMemory prefetch.Region
+	if m, ok := conn.(interface{ Memory() prefetch.Region }); ok {
+		socketMemory = m.Memory()
+	}
+	c.reader.AlwaysUses(prefetch.Of(&c.frames), prefetch.Of(&c.stream).As(56).Shared(), socketMemory, c.memory, prefetch.Of(c.out), prefetch.OfSlice(c.frames.room()).UpTo(256))
+	c.writer.AlwaysUses(prefetch.Of(&c.sending).As(176), prefetch.Of(&c.stream).As(56).Shared(), socketMemory, prefetch.Of(c.out))
 	c.stream.Notify(&c.reader, &c.writer)
 	c.reader.Wake()
 	c.out.attach(&c.writer)
@@ -106,6 +116,7 @@ func (c *connection) write(time.Time) {
 	if len(c.unsent) == 0 && !c.takeFrames() {
 		return
 	}
+	lab.Count(7 + c.kind)
 	if err := c.stream.TryWrite(c.nextTurn()); err != nil {
 		c.fail(err)
 	} else if c.flush() && (len(c.unsent) > 0 || c.finishFrames()) {

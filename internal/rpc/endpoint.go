@@ -21,6 +21,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strake/internal/lab"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -178,7 +179,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 	var branch Branch
 	known := unannouncedFormat
 	fromNode := false
-	c := &connection{out: out, traffic: &e.traffic, serves: true}
+	c := &connection{out: out, traffic: &e.traffic, serves: true, kind: 3}
 	c.receive = func(f frame) {
 		if e.Identity().admit(caller) != nil { // We have learnt our incarnation since the greeting.
 			conn.Close()
@@ -209,6 +210,10 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 		case f.tag&nameTag != 0 && e.checkName(named) != nil:
 			call.Fail(e.checkName(named))
 		default:
+			lab.Count(int(f.tag &^ nameTag))
+			if m := e.methods.find(f.tag &^ nameTag); c.kind < 3+int(m.Lane) && m.ID != 0x20a {
+				c.kind = 3 + int(m.Lane)
+			}
 			e.dispatch(f.tag&^nameTag, call, f.body)
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strake/internal/lab"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,7 @@ const (
 // one write to each of the nodes that the logs share.
 type rounds struct {
 	task       loop.Task
+	unfinished atomic.Int32
 	running    atomic.Bool
 	records    atomic.Int32             // Appended since the last round.
 	compressed [maxCompressedBytes]byte // Room in which to pack a batch.
@@ -51,12 +53,16 @@ type rounds struct {
 type round struct {
 	outstanding atomic.Int32 // Flights that lack an answer, plus one while it is being sent.
 	task        *loop.Task   // It is woken when the round has finished.
-	timed       atomic.Bool  // Its flights travel together, so only one is a sample of their time.
+	u           *atomic.Int32
+	timed       atomic.Bool // Its flights travel together, so only one is a sample of their time.
 	scratch     [stream.MaxAppendHeaderBytes]byte
 }
 
 func (r *round) finishOne() {
 	if r.outstanding.Add(-1) == 0 {
+		if r.u != nil {
+			r.u.Add(-1)
+		}
 		r.task.Wake()
 	}
 }
@@ -92,8 +98,12 @@ func (c *Client) advanceRounds(now time.Time) {
 	if !rs.running.Load() {
 		return
 	}
+	if loop.Alarms.On() {
+		c.advanceLazily(now)
+		return
+	}
 	if logs := rs.takeIfDue(now, time.Duration(c.diskTime.usual.Load())); len(logs) > 0 {
-		rs.latest, rs.sentAt = c.sendRound(logs), now
+		rs.latest, rs.sentAt = c.sendRound(logs, nil), now
 		clear(logs)
 		rs.spare = logs[:0]
 	}
@@ -122,8 +132,9 @@ func (rs *rounds) takeIfDue(now time.Time, diskTime time.Duration) (logs []*Log)
 	return logs
 }
 
-func (c *Client) sendRound(logs []*Log) *round {
-	r := &round{task: &c.rounds.task}
+func (c *Client) sendRound(logs []*Log, u *atomic.Int32) *round {
+	lab.Count(6)
+	r := &round{task: &c.rounds.task, u: u}
 	r.outstanding.Store(1)
 	for _, l := range logs {
 		l.send(r)
@@ -147,5 +158,21 @@ func (c *Client) watchLogs(now time.Time) {
 	}
 	if len(rs.watched) > 0 {
 		rs.task.WakeBy(now.Add(rs.lookedAt + delay/looksPerDelay - uptime))
+	}
+}
+
+func (c *Client) advanceLazily(now time.Time) {
+	rs := &c.rounds
+	rs.task.StopTimer()
+	if logs := rs.takeIfDue(now, time.Duration(c.diskTime.usual.Load())); len(logs) > 0 {
+		if rs.unfinished.Add(1) == 1 {
+			rs.lookedAt = c.uptime() + c.appendTime.hedgeDelay()*(looksPerDelay-1)/looksPerDelay
+		}
+		rs.latest, rs.sentAt = c.sendRound(logs, &rs.unfinished), now
+		clear(logs)
+		rs.spare = logs[:0]
+	}
+	if len(rs.watched) > 0 && rs.unfinished.Load() > 0 {
+		c.watchLogs(now)
 	}
 }
