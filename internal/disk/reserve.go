@@ -20,3 +20,13 @@ func (f watchedSynchronousFile) Reserve(size int64) error {
 	defer f.disk.begin().Add(-1)
 	return Reserve(f.SynchronousFile, size)
 }
+
+// KeepsNoJournal reports whether the file system is known to write its own records in place. A first
+// write into reserved space then costs it one page more, and not a commit of its journal.
+func KeepsNoJournal(fs FS) bool {
+	known, ok := fs.(interface{ KeepsNoJournal() bool })
+	return ok && known.KeepsNoJournal()
+}
+
+// KeepsNoJournal is the package's.
+func (w *Watched) KeepsNoJournal() bool { return KeepsNoJournal(w.inner) }

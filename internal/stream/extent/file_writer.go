@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"strake/internal/admission"
 	"strake/internal/disk"
 	"strake/internal/rpc"
 )
@@ -53,12 +54,24 @@ func (w *fileWriter) queueLocked(a pendingAppend, blocks []byte) error {
 func (w *fileWriter) drainQueue(ctx context.Context, r *replica) {
 	for more := true; more; {
 		w.table.mu.Lock()
+		small := r.queue[0].class == admission.Command
+		w.table.mu.Unlock()
+		var err error
+		if small {
+			err = w.journal.blobTurns.Take(ctx)
+		}
+		w.table.mu.Lock()
 		count := groupSize(r.queue)
 		group := r.queue[:count]
 		r.queue = append([]pendingAppend(nil), r.queue[count:]...)
 		w.table.mu.Unlock()
 
-		err := w.writeGroup(ctx, r, group)
+		if err == nil {
+			err = w.writeGroup(ctx, r, group)
+			if small {
+				w.journal.blobTurns.Release(group[count-1].end() - group[0].offset)
+			}
+		}
 
 		w.table.mu.Lock()
 		if err != nil {

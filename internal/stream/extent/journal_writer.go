@@ -44,6 +44,7 @@ func (g *groupCommit) answer(timing trace.Timing, err error) {
 type journalWriter struct {
 	journal   *journal.Journal
 	scheduler *scheduler.Scheduler
+	blobTurns scheduler.BlobTurns
 	table     *replicaTable
 	health    *diskHealth
 	space     *diskSpace
@@ -57,6 +58,7 @@ type journalWriter struct {
 	current     *groupCommit
 	write       journal.Write
 	began       time.Time
+	restUntil   time.Time
 	gathered    int64 // The bytes of current, before it was padded.
 	closing     bool  // Nobody waits for current, which is written because the store has been stopped.
 	writeFailed bool  // The disk has failed a write.
@@ -148,6 +150,11 @@ func (w *journalWriter) wakeLocked() {
 // advance starts the next group commit if it is due.
 func (w *journalWriter) advance(now time.Time) {
 	w.table.mu.Lock()
+	if rest.On() && w.state == writerIdle && !w.next.behind.IsZero() && now.Before(w.restUntil) {
+		w.task.WakeBy(w.restUntil)
+		w.table.mu.Unlock()
+		return
+	}
 	failure := w.health.failureCause()
 	due := w.state == writerIdle && w.takeNextLocked(failure)
 	if due {
@@ -235,6 +242,8 @@ func (w *journalWriter) succeed(g *groupCommit) {
 	start, gathered := w.journal.Finish(w.write), w.gathered
 	took := time.Since(w.began)
 	w.scheduler.NoteSync(took)
+	w.blobTurns.NoteSync(took, gathered)
+	w.restUntil = time.Now().Add(min(took/2, 500*time.Microsecond))
 	w.table.mu.Lock()
 	w.syncsByTime[traffic.LatencyBucket(took)]++
 	w.syncTime += took

@@ -53,9 +53,10 @@ type Place struct {
 
 // Journal may be used concurrently, but by one writer and one caller of Tend.
 type Journal struct {
-	config       Config
-	needsTending wait.Signal
-	unread       error
+	config        Config
+	needsTending  wait.Signal
+	unread        error
+	syncCostBytes int64 // See firstSyncCostBytes.
 
 	nextBatch   uint64 // The writer's own.
 	nextSegment uint64 // Tend's own,

@@ -14,6 +14,8 @@ import (
 	"strake/internal/wait"
 )
 
+var OldZeros func() bool
+
 // Entry is a record found at start. Its Data is valid only during the call.
 type Entry struct {
 	Record
@@ -43,6 +45,10 @@ func Open(config Config, replayer Replayer) (*Journal, error) {
 		return nil, err
 	}
 	j := &Journal{config: config, needsTending: wait.NewSignal(), rolledAt: time.Now(), segmentBytes: config.MinSegmentBytes, retained: map[uint64]*segment{}}
+	j.syncCostBytes = firstSyncCostBytes
+	if disk.KeepsNoJournal(config.FS) && !OldZeros() {
+		j.syncCostBytes = unjournaledSyncCostBytes
+	}
 	r := replay{to: replayer}
 	for _, file := range files {
 		if err := j.recoverSegment(file, &r); err != nil {

@@ -29,9 +29,9 @@ const (
 	// also keeps this many of the largest segments, if they are a small part of the free space.
 	standingSegments, standingSpaceDivisor = 8, 128
 
-	// A sync into space that was never written also writes the file system's own records: this much on ext4.
-	// Zeros avoid that, and are worth it only if batches are smaller.
-	firstSyncCostBytes = 12 << 10
+	// A sync into space that was never written also writes the file system's own records: three pages on ext4, or
+	// one and a request if it keeps no journal. Zeros avoid that, and are worth it only if batches are smaller.
+	firstSyncCostBytes, unjournaledSyncCostBytes = 12 << 10, 6 << 10
 
 	// A new segment takes at most this fraction of the free space, and so do those that wait to be freed.
 	freeSpaceDivisor = 8
@@ -127,7 +127,7 @@ func (j *Journal) nextStep(freeBytes int64) func() error {
 	case len(j.ready) == 0:
 		affordable := freeBytes / freeSpaceDivisor / disk.PageBytes * disk.PageBytes
 		size := max(j.config.MinSegmentBytes, min(j.segmentBytes, affordable))
-		zeroed := quiet || !j.retaining && j.batchBytes <= firstSyncCostBytes
+		zeroed := quiet || !j.retaining && j.batchBytes <= j.syncCostBytes
 		return func() error { return j.create(size, zeroed) }
 	case quiet && len(j.ready) > 1 && standingRoom < 0:
 		s := j.ready[len(j.ready)-1]
