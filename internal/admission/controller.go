@@ -22,6 +22,9 @@ const (
 	quantum = 500 * time.Microsecond
 	maxDebt = int64(round) / 4
 
+	// Rounds are half as long while more requests than this wait. A light tenant waits for one at each of its hops.
+	longBacklog = 256
+
 	// If that leaves work waiting, the next round waits for a yield that takes less than idleYield, or for maxYields.
 	// It must not always do so: a process with little to run spends the spare time on smaller batches, and seldom idles.
 	idleYield = 20 * time.Microsecond
@@ -276,6 +279,9 @@ func (c *Controller) decide(decided []decision, now time.Time) []decision {
 	c.submitted.Store(false)
 	c.takeArrivalsLocked()
 	saved, budget := c.credit.Load(), int64(round)
+	if c.queue.Len(Request) > longBacklog {
+		budget /= 2
+	}
 	decided, left := c.spend(decided, budget+min(0, max(saved, -maxDebt)), now)
 	credit := min(max(saved, 0)+max(left, 0), c.burst)
 	c.credit.Store(credit)

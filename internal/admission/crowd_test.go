@@ -90,3 +90,15 @@ func TestABacklogDoesNotGatherOnTheBusiestKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundsAreShortBesideACrowd(t *testing.T) {
+	for waiting, want := range map[int]time.Duration{longBacklog: round, 2 * longBacklog: round / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNode()
+			n.join(waiting, func() Work { return Work{Flow: rand.Uint64(), Cost: int64(testCost)} })
+			if got := time.Duration(len(n.decide(nil, time.Now()))) * testCost; got != want {
+				t.Errorf("with %d waiting, a round had %v of work, and not %v", waiting, got, want)
+			}
+		})
+	}
+}
