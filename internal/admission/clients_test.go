@@ -98,11 +98,11 @@ func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {
 			if c.runAt(200, 5*round); waited.Load() == 0 {
 				t.Errorf("beside %d, another tenant's refusal is still waiting", crowd)
 			}
-			if tooMany := time.Duration(crowd)*testCost > maxWait; tooMany != (c.retries > 0) || c.retries > crowd*int(length/maxWait) || c.answers < int(length/testCost)*95/100 {
+			if tooMany := time.Duration(crowd)*testCost > MaxWait; tooMany != (c.retries > 0) || c.retries > crowd*int(length/MaxWait) || c.answers < int(length/testCost)*95/100 {
 				t.Errorf("%d were sent %d refusals and %d answers", crowd, c.retries, c.answers)
 			}
 			c.due = nil
-			if c.runAt(0, maxWait+time.Duration(crowd)*testCost); c.idle != crowd {
+			if c.runAt(0, MaxWait+time.Duration(crowd)*testCost); c.idle != crowd {
 				t.Errorf("%d of %d are still waiting", crowd-c.idle, crowd)
 			}
 		})
@@ -118,7 +118,7 @@ func TestAStormOfHandshakesGetsOnlyItsTurns(t *testing.T) {
 		want    int64
 	}{
 		"with processors to spare": {0, clients},
-		"without":                  {maxWait * 3 / 4, int64(quantum / handshakeCost)},
+		"without":                  {MaxWait * 3 / 4, int64(quantum / handshakeCost)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n := newNode()

@@ -222,5 +222,5 @@ func (c *Connection) Busy() bool { return c.busy.Load() }
 // One whose request was refused always does, since it would be closed as idle while its client pauses.
 func (c *Connection) MustYield(refused bool) bool {
 	since := c.set.awaited.Load()
-	return since != nil && (c.Tenant() == Anonymous || c.Tenant() == *c.set.heaviest.Load() && (refused || rand.N(maxWait) < time.Since(*since)))
+	return since != nil && (c.Tenant() == Anonymous || c.Tenant() == *c.set.heaviest.Load() && (refused || rand.N(MaxWait) < time.Since(*since)))
 }

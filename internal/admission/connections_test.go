@@ -73,14 +73,14 @@ func TestAConnectionIsNotClosedAsIdleJustAfterASlowAnswer(t *testing.T) {
 		v := arrive(t, s, 0)
 		v.Identify("account")
 		v.Begin(time.Now())
-		time.Sleep(maxWait)
+		time.Sleep(MaxWait)
 		v.End(time.Now())
 		arrive(t, s, grace)
 	})
 }
 
 func TestTheLongerNewcomersWaitTheMoreConnectionsYield(t *testing.T) {
-	for waited, want := range map[time.Duration]int{0: 0, maxWait / 2: 50, maxWait: 100} {
+	for waited, want := range map[time.Duration]int{0: 0, MaxWait / 2: 50, MaxWait: 100} {
 		synctest.Test(t, func(t *testing.T) {
 			s := NewConnections(1, 2)
 			member := arrive(t, s, 0)

@@ -30,9 +30,9 @@ const (
 	idleYield = 20 * time.Microsecond
 	maxYields = 4
 
-	// maxWait is how long small work waits before it is refused. Refusing it sooner would shorten no client's wait: the
+	// MaxWait is how long small work waits before it is refused. Refusing it sooner would shorten no client's wait: the
 	// backlog is bounded by the connections, and whoever is refused comes back. But see waitLimit, and journal/the-door.md.
-	maxWait = 2 * time.Second
+	MaxWait = 2 * time.Second
 )
 
 // ErrOverloaded refuses work that has waited too long. Nothing has been done about it.
@@ -165,7 +165,7 @@ func (c *Controller) AdmitDuring(loopHandle loop.Handle, work Work) error {
 // costs two system calls, so a crowd that was refused at once and came straight back would leave no time
 // to serve anyone. Refusals get a small share of a busy processor, and all of an idle one.
 func (c *Controller) Refuse(loopHandle loop.Handle, tenant string, cost time.Duration) {
-	_ = c.AdmitDuring(loopHandle, Work{Class: Refusal, Tenant: tenant, Cost: int64(cost), Deadline: time.Now().Add(maxWait)}) // Then it goes anyway.
+	_ = c.AdmitDuring(loopHandle, Work{Class: Refusal, Tenant: tenant, Cost: int64(cost), Deadline: time.Now().Add(MaxWait)}) // Then it goes anyway.
 }
 
 type verdict struct {
@@ -286,7 +286,7 @@ func (c *Controller) decide(decided []decision, now time.Time) []decision {
 	credit := min(max(saved, 0)+max(left, 0), c.burst)
 	c.credit.Store(credit)
 
-	decided = c.refuseOlder(decided, Command, maxWait, now)
+	decided = c.refuseOlder(decided, Command, MaxWait, now)
 	decided = c.refuseOlder(decided, Request, c.waitLimit.at(now), now)
 	c.noteBacklog()
 	c.grantExtra(budget - left)
@@ -307,7 +307,7 @@ func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ [
 			flow = 0
 		}
 		switch spent, _ := c.spent.Add(flow); {
-		case e.expired(now), e.Class < Bulk && now.Sub(e.Since) > maxWait:
+		case e.expired(now), e.Class < Bulk && now.Sub(e.Since) > MaxWait:
 			decided = append(decided, c.refuse(e, now))
 		case *spent >= int64(quantum):
 			return decided, budget

@@ -83,10 +83,10 @@ func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
 						n.offer("light", 1, quiet, nil)
 					}
 				}
-				for range maxWait / 10 / testCost { // The flood began long ago.
+				for range MaxWait / 10 / testCost { // The flood began long ago.
 					n.offer("heavy", 1, tc.heavy(), nil)
 				}
-				time.Sleep(maxWait * 19 / 20)
+				time.Sleep(MaxWait * 19 / 20)
 				n.run(600*time.Millisecond, overload)
 				clear(n.longest)
 				clear(n.served)
@@ -94,7 +94,7 @@ func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
 				if total := n.served["heavy"] + n.served["light"]; total < int(time.Second/testCost) {
 					t.Errorf("%s, %d times: %d were served in a second", name, times, total)
 				}
-				if n.refused["light"] > 0 || n.refused["heavy"] == 0 || n.longest["light"] > tc.lightWait || n.longest["heavy"] > maxWait {
+				if n.refused["light"] > 0 || n.refused["heavy"] == 0 || n.longest["light"] > tc.lightWait || n.longest["heavy"] > MaxWait {
 					t.Errorf("%s, %d times: refused %v, and served after at most %v", name, times, n.refused, n.longest)
 				}
 			})
@@ -105,8 +105,8 @@ func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
 func TestABacklogThatCanBeServedInTimeIsNotShed(t *testing.T) {
 	for name, load := range map[string]func(*node){
 		"a burst that drains": func(n *node) {
-			n.offer("", int(maxWait/2/testCost), Work{}, nil)
-			n.run(3*maxWait, func() { n.offer("", int(time.Now().UnixNano()/int64(testCost)%2), Work{}, nil) })
+			n.offer("", int(MaxWait/2/testCost), Work{}, nil)
+			n.run(3*MaxWait, func() { n.offer("", int(time.Now().UnixNano()/int64(testCost)%2), Work{}, nil) })
 		},
 		"clients that each wait for their answer, on a slow machine": func(n *node) {
 			var again func()
@@ -125,7 +125,7 @@ func TestABacklogThatCanBeServedInTimeIsNotShed(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n := newNode()
-			if load(n); n.refused[""] > 0 || n.longest[""] < maxWait/10 {
+			if load(n); n.refused[""] > 0 || n.longest[""] < MaxWait/10 {
 				t.Errorf("%s: %d were refused, and the longest wait was %v", name, n.refused[""], n.longest[""])
 			}
 		})
@@ -136,7 +136,7 @@ func TestWorkThatHasWaitedTooLongIsNotRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNode()
 		n.offer("no deadline", 1, Work{}, nil)
-		time.Sleep(maxWait)
+		time.Sleep(MaxWait)
 		n.offer("past its deadline", 1, Work{Deadline: time.Now().Add(quantum)}, nil)
 		time.Sleep(2 * quantum)
 		if n.run(quantum, func() {}); len(n.served) > 0 || len(n.refused) != 2 {
@@ -194,7 +194,7 @@ func TestALightFlowIsNotShedForAPauseThatWasNotItsDoing(t *testing.T) {
 		overload := func() { n.offer("heavy", 2, Work{Tenant: "noisy"}, nil) }
 		n.run(time.Second, overload)
 		n.offer("light", 1, Work{Tenant: "quiet"}, nil)
-		time.Sleep(maxWait * 7 / 8) // Half of the backlog is then too old, and the other half came before the light request.
+		time.Sleep(MaxWait * 7 / 8) // Half of the backlog is then too old, and the other half came before the light request.
 		if n.run(round, overload); n.refused["heavy"] == 0 || n.served["light"] != 1 {
 			t.Errorf("served %v, refused %v", n.served, n.refused)
 		}

@@ -56,15 +56,15 @@ func TestALargerRequestIsNotStarvedByACrowdOfSmallOnes(t *testing.T) {
 	for name, tc := range map[string]struct {
 		backlog, allowed time.Duration
 	}{
-		"a crowd that can be served in time": {maxWait / 4, maxWait / 2},
-		"one that is being refused":          {2 * maxWait, 4 * maxWait},
+		"a crowd that can be served in time": {MaxWait / 4, MaxWait / 2},
+		"one that is being refused":          {2 * MaxWait, 4 * MaxWait},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n, random := newNode(), rand.New(rand.NewPCG(1, 2))
 			const slowness = 10 // It keeps the crowd small.
 			crowd := n.join(int(tc.backlog/testCost/slowness), func() Work { return Work{Flow: random.Uint64(), Cost: int64(testCost / 4)} })
 			larger := n.join(5, func() Work { return Work{Flow: random.Uint64(), Cost: int64(2 * testCost)} })
-			n.run(15*maxWait, func() { time.Sleep((slowness - 1) * testCost) })
+			n.run(15*MaxWait, func() { time.Sleep((slowness - 1) * testCost) })
 			_, small := outcome(crowd)
 			if refusals, longest := outcome(larger); max(small, longest) > tc.allowed {
 				t.Errorf("%s: the larger requests were refused %d times and waited for up to %v, and the small ones for %v", name, refusals, longest, small)
@@ -78,9 +78,9 @@ func TestABacklogDoesNotGatherOnTheBusiestKeys(t *testing.T) {
 		const clients, keys = 3000, 5000
 		n, zipf := newNode(), rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.01, 8, keys)
 		crowd := n.join(clients, func() Work { return Work{Flow: zipf.Uint64(), Cost: int64(testCost)} })
-		n.run(maxWait, func() {})
+		n.run(MaxWait, func() {})
 		light := n.join(1, func() Work { return Work{Flow: keys + 1, Cost: int64(testCost)} })
-		n.run(3*maxWait, func() {})
+		n.run(3*MaxWait, func() {})
 		const backlog = clients * testCost
 		if refusals, longest := outcome(crowd); refusals > 0 || longest > oldestDivisor*backlog {
 			t.Errorf("with a backlog of %v, %d were refused and the longest wait was %v", backlog, refusals, longest)

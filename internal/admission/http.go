@@ -62,7 +62,7 @@ func (c *Controller) Handshakes(config *tls.Config, tenant string) *tls.Config {
 	if config != nil {
 		// This is called between the client's first message and the work, so a slow client delays nobody.
 		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, c.Admit(hello.Context(), Work{Class: Bulk, Tenant: tenant, Cost: int64(handshakeCost), Deadline: time.Now().Add(maxWait)})
+			return nil, c.Admit(hello.Context(), Work{Class: Bulk, Tenant: tenant, Cost: int64(handshakeCost), Deadline: time.Now().Add(MaxWait)})
 		}
 	}
 	return config

@@ -45,7 +45,7 @@ func (l *waitLimit) at(now time.Time) time.Duration {
 		l.served, l.counted = 0, now
 	}
 	if now.Before(l.learnedLapses) {
-		return min(l.learned, maxWait)
+		return min(l.learned, MaxWait)
 	}
-	return maxWait
+	return MaxWait
 }

@@ -50,7 +50,7 @@ func TestClientsWithShortTimeoutsAreNotAllServedJustTooLate(t *testing.T) {
 			}
 			h.timeout = time.Minute
 			h.runAt(0, wasteMemory)
-			if h.runAt(2, maxWait); h.refused > 0 {
+			if h.runAt(2, MaxWait); h.refused > 0 {
 				t.Errorf("after timeouts of %v, %d clients with long ones were refused", timeout, h.refused)
 			}
 		})

@@ -26,7 +26,7 @@ type claims struct {
 	account             string // Empty until its signature has been found good.
 	queuedAs            string // The tenant as which it had its turn at a processor. Empty until then.
 	counted, overShare  bool
-	shed                bool // It was refused a processor, and so has waited long enough to be told at once.
+	shed                bool // It was refused a processor, and need not wait to be told: it has waited long, or its client has left.
 	holds               []admission.Permit
 	place               admission.Permit // Among the requests in flight.
 	transfer, forwarded admission.Permit
@@ -184,7 +184,8 @@ func (x *Exchange) Admit(tenant, flow string) error {
 	waited := time.Since(began)
 	x.claims.waited += waited
 	if err != nil {
-		x.claims.shed, x.conn.refusals = true, max(refusals, refusals+1)
+		x.claims.shed = waited >= admission.MaxWait || wait.Closed(work.Abandoned)
+		x.conn.refusals = max(refusals, refusals+1)
 	} else {
 		x.claims.queuedFor = waited
 	}
