@@ -33,7 +33,7 @@ type claims struct {
 	transferBytes       int64
 	group, flow         uint64 // Hashes of its range and its partition key, or zero.
 	waited              time.Duration
-	queuedFor           time.Duration // The part of that after which it got its turn at a processor.
+	queuedFor           time.Duration // From its arrival until its turn at a processor, if it had to wait for that.
 }
 
 // keep notes a hold, unless there was none to be had.
@@ -179,14 +179,15 @@ func (x *Exchange) Admit(tenant, flow string) error {
 	if flow != "" {
 		work.Flow = xxhash.Sum64String(flow)
 	}
-	began := time.Now()
+	began, arrived := time.Now(), x.conn.caller.headArrived
+	work.Deadline = x.server.controller.DeadlineAfter(arrived)
 	err := x.server.controller.AdmitDuring(x.conn.caller.loopHandle, work)
 	waited := time.Since(began)
 	x.claims.waited += waited
 	if err != nil {
 		x.claims.shed, x.conn.refusals = true, max(refusals, refusals+1)
 	} else {
-		x.claims.queuedFor = waited
+		x.claims.queuedFor = began.Sub(arrived) + waited
 	}
 	return err
 }
