@@ -175,7 +175,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [two-hundred-machines](two-hundred-machines.md) | Logs are bounded, and routers keep a crowd from a swamped owner; a hot depot on small machines was still not survived. **Replaced** by [credit](credit.md) and [three-states](three-states.md). |
 | [dialling](dialling.md) | Routers connect ahead of need, and a burst of handshakes or of false alarms starts no failovers. |
 | [frontend-tier](frontend-tier.md) | Every node is a front-end up to 100 nodes, and a larger cluster has about 100. |
-| [full-size](full-size.md) | A program sets up and judges the main job and its three failures on real machines, with no commands sent between them. It has eleven runs on 600 nodes, none of which passed, the highest rate, and the arithmetic for a million requests/s. |
+| [full-size](full-size.md) | A program sets up and judges the main job and its three failures on real machines, with no commands sent between them. It has thirteen runs on 600 nodes, none of which passed, one on 300 that did, the highest rate, and the arithmetic for a million requests/s. |
 | [rejected-at-scale](rejected-at-scale.md) | Eight remedies for 600 nodes that were not built, such as a central rate limiter and failover without a leader. |
 | [gaps-at-full-size](gaps-at-full-size.md) | What the traces show of each gap on 600 nodes, and the changes to moves, splits and placement that follow. |
 | [sharing-packets](sharing-packets.md) | Load is gathered on few owners. One exchange a round trip with the replicas saved a sixth of the CPU, but lengthened the waits, and was removed. |

@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-**A typical request waits for round trips, and the slowest 1% wait for an owner that has too much, or whose machine is slow. The processors go to packets: Strake sends twice as many as a bare program, and costs up to twice as much. Filling is twice its limit, and repair nearly twenty times.** [The last tables](#the-final-build) are of the final build.
+**A typical request waits for round trips, and the slowest 1% wait for an owner that has too much, or whose machine is slow. The processors go to packets: Strake sends twice as many as a bare program, and costs up to twice as much. Filling is twice its limit, and repair nearly twenty times.** [The last tables](#with-shared-logs) are of the latest build.
 
 The first tables are of [the eighth run](full-size.md#the-eighth-run), of f3a961e8: 600 nodes on 200 virtual machines of four cores, with TLS and encryption, offered 150,000 requests/s. It was void, since 4 of its 20 generators lost over a quarter of their processor time. The latencies leave those out.
 The machines' traffic goes through a tunnel that uses their own cores, so they are slower than real ones, and they differ from each other. [`test/fleet`](../docs/reference/faults.md#on-many-machines) prints these figures.
@@ -100,7 +100,7 @@ The typical request was alike in all phases. The waits for credit without a faul
 
 The last machines of the filling and of the repair were now no slower than the rest, and had no more work. The slowest requests were in the three seconds of the surge, the two after the loss, and seven in which [a slow machine was given two hot ranges](full-size.md#the-ninth-run).
 
-## The final build
+## The eleventh run
 
 [The eleventh run](full-size.md#the-eleventh-run) was of b41838e9. It was void, and the latencies leave out one generator of the twenty. Its hosts took far less of the storage machines' time than in the runs above, and the mean one could send 239 MB/s.
 Its generators [spun](full-size.md#generators-whose-processors-never-halt), which probably added about 10 ms to each request outside the front-end. The reference program's p99 is the median of its generators, which the judge did not accept.
@@ -138,13 +138,53 @@ Its generators [spun](full-size.md#generators-whose-processors-never-halt), whic
 - **The slowest requests** waited for credit in the surge's first three seconds, until its ranges had been split. Outside the surge that wait is now small, and the slowest 1% wait for one slow replica or for a slow generator.
 - **At 225,000 requests/s,** which was [more than the cluster served](full-size.md#the-highest-rate), the round trips grew four or five times while a third of the processors' time was idle. So the tunnels were full, and not the nodes.
 
+## With shared logs
+
+[The twelfth run](full-size.md#the-twelfth-run) came before splits shared their logs and admission was redesigned, and [the thirteenth](full-size.md#the-thirteenth-run) after. Both were void, and the latencies leave out two generators and seven. Their machines could send 281 and 270 MB/s.
+
+| | the limit | took | times the limit | half | 90% | the last |
+| --- | --- | --- | --- | --- | --- | --- |
+| before: filling, with 322 GB | 28 s | 56 s | 2.0 | 46 s | 51 | 56 |
+| after | 29 s | 57 s | 2.0 | 46 s | 51 | 57 |
+| before: repairing 47 GB | 0.9 s | 15 s, after a wait of 18 | 17 | 7 s | 11 | 15 |
+| after: repairing 57 GB | 1.1 s | 21 s, after a wait of 18 | 19 | 9 s | 13 | 21 |
+| before: p99 by phase | 84 ms | 72, 221, 102 and 135 ms | 0.9 to 2.6 | | | |
+| after | 86 ms | 59, 96, 121 and 117 ms | 0.7 to 1.4 | | | |
+| before: processor time of a request | 640 µs | 919 µs | 1.4 | | | |
+| after | 610 µs | 937 µs | 1.5 | | | |
+| before: packets of a request | 5.8 | 12.6 | 2.2 | | | |
+| after | 5.7 | 11.9 | 2.1 | | | |
+
+| phase | request | the client's body | admission | a range that is not served | credit | the network | the owner | the log's replicas | disks | all |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before: hot depot | slowest 1% | 7 | 76 | 56 | **194** | 47 | 51 | 37 | 7 | 477 |
+| after: calm | typical | 0.1 | 0 | 0 | 0 | **4.3** | 0.1 | **6.1** | 1.4 | 11.9 |
+| | slowest 1% | 19 | 0 | 0 | 1 | 21 | 0 | **29** | 7 | 78 |
+| hot depot | slowest 1% | **112** | 0 | 8 | 28 | 29 | 26 | 44 | 11 | 259 |
+| stalled owner | slowest 1% | **47** | 0 | 9 | 12 | 24 | **47** | 44 | 11 | 194 |
+| lost rack | slowest 1% | 30 | 0 | 6 | 7 | 30 | 30 | **54** | 11 | 168 |
+| 300,000 requests/s | typical | 0.4 | 0.1 | 0 | 0.1 | **22** | 1.1 | **32** | 5.5 | 63 |
+| | slowest 1% | 7 | 92 | 801 | **1,525** | 94 | 355 | 48 | 23 | 2,962 |
+
+| %, after | Strake's code | its time in the kernel | all else | stolen | idle | a thread awaited a core | or a disk | the disk had work | MB/s sent | packets/s sent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the reference program | 12 with the next | | 15 | 12 | 61 | 17 | 6 | 23 | 2.5 | 4,300 |
+| filling | 12 | 18 | 29 | 11 | 29 | 53 | 5 | 19 | 130 | 6,800 |
+| calm, and much the same later | 9 | 8 | 25 | 9 | 49 | 31 | 3 | 18 | 18 | 8,900 |
+| repairing | 11 | 9 | 26 | 11 | 42 | 38 | 3 | 18 | 34 | 9,300 |
+| 300,000 requests/s | 14 | 10 | 30 | 10 | 35 | 49 | 4 | 18 | 25 | 14,100 |
+
+- **The last tenth of the filling** had the same work as the rest, and lost 12% of their time against 10%. Those of the repair were no slower, and had less work.
+- **The slowest requests** no longer wait mostly for credit. They wait for a robbed generator's body, for one slow replica, or for an owner that has been stopped.
+- **At 300,000 requests/s** the round trips grew five times while a third of the processors' time was idle, so the tunnels were full.
+
 ## What stands in the way
 
 | | the measurement | what it would take |
 | --- | --- | --- |
-| The surge's p99 | Its splits ended after 0.8 to 2.2 s, and three took 0.7 to 0.9 s to prepare. Two fifths of the load wait meanwhile. | All would have to end within about a second, so a split could not wait for a saturated owner's flush. |
+| The surge's p99 | Its splits serve after 0.5 to 1.3 s, of which they take 0.15 to 0.2. They are decided 0.3 to 1.1 s into the surge. | Quicker decisions, which might also split ranges for hiccups. |
 | The cost | A request is twice the reference program's packets, and the tunnel takes more than the nodes do. No two requests share a packet between 200 front-ends and 180 owners. | [Fewer front-ends and owners](sharing-packets.md#fewer-front-ends) saved 37% on one machine, but a tunnel cannot carry what each would then have. |
-| The highest rate | The median machine stops at 15,000 packets a second, with 69% of its time busy. | Real network cards, or fewer packets for a request. |
+| The highest rate | At 295,000 requests/s the mean machine sends 14,100 packets a second, and a third of its time is idle. | Real network cards, or fewer packets for a request. |
 | The typical request | Nine tenths of it are round trips, and its owner computes for 0.1 ms. | A quicker network. |
-| Filling | Half of the attempts are refused after their bodies have been sent: the front-ends took in 639 GB for 322. | [Clients that pause before a retry](crowds-of-uploads.md#why-half-of-the-attempts-are-refused) would gain a fifth at most. |
+| Filling | In the eleventh run half of the attempts were refused after their bodies had been sent: the front-ends took in 639 GB for 322. Admitting uploads as wholes has not shortened it. | [Clients that pause before a retry](crowds-of-uploads.md#why-half-of-the-attempts-are-refused) would gain a fifth at most. |
 | Repair | It uses an eighth of the links' bytes, and p99 was 168 ms during it, against 172 before. Three nodes would need 132 MB/s of a tunnel that is half full. | One node to a link, where it [reached the rate](repair-rate.md#on-machines-with-steady-theft). |

@@ -18,3 +18,5 @@ A shorter wait, once requests are served in vain, does not end it. With attempts
 
 `TestClientsThatGiveUpAndDialAgainLeaveTimeToServeThem`, in `internal/admission`, is expected to fail. It runs the real controller in virtual time, with a model of the clients and of a processor on which a connection costs as much as a request.
 No request is completed. The same crowd must get half of the processor's capacity if it is patient, or if connections cost nothing. The model's accepting has to change with a fix.
+
+Patient crowds may have lost something too. With 11,000 to 15,000 clients, a front-end of 1 GiB served 17 to 26% less than with the shedder, in single runs on a busy machine.
