@@ -127,3 +127,53 @@ At b41838e9 the host took 2,215 s of processor time from a comparison of 314 s. 
 
 We expected 100,000 and 110,000 requests/s to hold for a minute, since 7e7d8cf9 had held 110,000 twice, and at first measured no lower rate. Three later runs at 90,000 missed on writes too, one of them with up to 11% stolen. Neither held in any run, with no stolen time, and 0.8.0 did not hold 100,000 either. A profiled run at 100,000 had a p99 of 7 to 11 ms in each of 17 seconds, and then 32.
 We take the cause to be the disk's spells, though these runs did not record their syncs. The rate that holds is then more a property of the host than of the build.
+
+## The runs of b41838e9 and e45fc0d2
+
+These are two early builds of 0.10.0, which differ by one change to the balancer. They ran by turns with 0.8.0 under their own generator. [Later runs](figures-at-the-limits.md) replaced these figures in the manual.
+
+These are short runs without the hot depot.
+
+| | `strake bench depots` | 0.8.0 | then | target |
+| --- | --- | --- | --- | --- |
+| Thousands of requests/s, saturated | `--clients 2048 --duration 15s` | 119, 127, 122 | 154, 152, 154 | |
+| CPU a saturated request, µs | the same | 169, 163, 159 | 118, 122, 117 | half of 0.8.0's: **missed** |
+| Bytes written a saturated request | the same | 2,939, 3,013, 3,064 | 2,911, 2,895, 2,854 | 3,300: met |
+| Median row write, ms | `--rate 30000 --duration 10s` | 4.22, 3.84, 3.84 | 2.37, 2.37, 2.43 | 2.5: met |
+| p99 of row writes, ms | the same | 9.0, 7.3, 7.4 | 4.9, 4.5, 4.7 | 15: met |
+| CPU a request, µs | the same | 280, 227, 232 | 196, 197, 187 | |
+| Bytes written a request | the same | 4,152, 4,793, 4,898 | **5,924, 7,025, 6,280** | |
+| Median row read under light load, ms | `--rate 2000 --duration 5s` | 0.69, 0.48, 0.48 | 0.42, 0.41, 0.39 | |
+| Median row write under light load, ms | the same | 1.92, 1.34, 1.44 | 1.22, 1.15, 1.09 | |
+
+About 4% of the saving in CPU comes from [Unix sockets between the nodes](one-machine.md), which nodes on separate machines cannot use.
+
+These are runs of 60 s with the hot depot, by `strake bench depots --depots 1500 --presplit 24 --warmup 2s --ramp 3s --surge depot --rate RATE --duration 60s`. **Only those at 75,000 met the latency targets.**
+
+| offered a second | build | p99 of row reads, ms | p99 of row writes, ms | CPU a request, µs |
+| --- | --- | --- | --- | --- |
+| 75,000, on a second host | then | 4.4, 4.0, 3.6 | 10.0, 11.3, 7.8 | 175, 162, 157 |
+| 90,000, on a third | then | 7.3, 6.0, 5.6 | 47, 25, 25 | 165, 162, 159 |
+| 100,000 | 0.8.0 | 705, 6.5, 16 | 852, 30, 59 | 199, 190, 187 |
+| 100,000 | then | 16, 4.7, 86 | 78, 27, 184 | 137, 136, 140 |
+| 110,000 | then | 66, 8.7, 160 | 156, 72, 234 | 140, 136, 144 |
+| 150,000, of which 141,000 were served | then | 3,605 | 3,670 | 139 |
+
+The main job writes 300 MB/s at 100,000 requests/s. After some tens of seconds at that rate, the disk of these machines has spells in which it takes little more, and [those seconds are most of the tail](swamped-disks.md). The spells differ from host to host, so [an earlier build](#later-runs-of-7e7d8cf9) met the targets at higher rates on another one.
+
+No other workload was to be slower than in 0.8.0. These are closed loops of 3 s, in thousands of requests a second.
+
+| | `strake bench` | 0.8.0 | then |
+| --- | --- | --- | --- |
+| The default ten nodes | `depots --depots 200` | 74, 84, 84 | 103, 97, 106 |
+| HTTPS (`up --tls`) | the same | 99, 92, 95 | 103, 102, 114 |
+| Nodes of two processors (`up --cpus 2`) | the same | 40, 40, 43 | 47, 48, 56 |
+| Rows | `rows` | 131, 124, 127 | 152, 152, 164 |
+| One partition key | `rows --objects 20000 --partition-keys 1` | 120, 117, 120 | 139, 143, 157 |
+| One queue | `queues --objects 1` | 82, 77, 78 | 109, 107, 114 |
+| Eight queues | `queues --objects 8 --backlog 50000` | 105, 103, 109 | 131, 134, 142 |
+| Gets of 64 KiB | `blobs --bytes 65536 --clients 128 --reads 1` | 52, 49, 49 | 56, 55, 59 |
+| Puts of 64 KiB | the same with `--reads 0` | 5.9, 6.1, 6.1 | 6.2, 6.2, 6.9 |
+| Blobs of 16 MiB, which the disk limits | `blobs --bytes 16777216 --objects 16 --clients 16` | 0.027, 0.019, 0.023 | **0.022, 0.020, 0.018** |
+
+A put of 64 KiB cost 1,106, 1,120 and 945 µs, which **misses** the target of 750. Its p99 was 44, 44 and 39 ms, which is **worse** than the 37, 32 and 35 of 0.8.0. Longer runs meet [the disk's slow spells](small-blobs.md#what-stands-between-a-put-and-its-targets), and miss the target of 50 ms.
