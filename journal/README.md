@@ -139,6 +139,7 @@ at 150,000 requests/s, on one 32-core machine and on 600 nodes. *The floor* is a
 | [honest-load](honest-load.md) | The load generator reports its own state and its slowest requests, and a run with a sick generator is void. |
 | [cheap-generator](cheap-generator.md) | The load generator parses answers in place and holds no buffer while it waits. Over half of what is left is the kernel's. |
 | [where-the-time-goes-on-one-machine](where-the-time-goes-on-one-machine.md) | Not a decision: the main job on 32 cores, by part and by kind of request, beside the least that the hardware needs, and what the slowest requests wait for. |
+| [figures-at-the-limits](figures-at-the-limits.md) | Not a decision: every run of 66eca4b5 by turns with 0.9.0 on one machine. Crowds and the peak rate gained, and a minute on disk did not. |
 | [http-server](http-server.md) | fasthttp saved a fifth of the CPU against `net/http`, and a short loop of our own then replaced it. Timed alone, ours is no quicker. |
 | [waking-threads](waking-threads.md) | Short time slices, huge pages and a poller that batched were kept. Spinning, pinning and ticks were not. **Partly replaced** by [event-loops](event-loops.md) and [blocked-processors](blocked-processors.md). |
 | [blocked-processors](blocked-processors.md) | Disk calls that sleep give up their processor first, in place of a calmer monitor, and the heap is touched ahead of need. **Partly reversed** by [heap-size](heap-size.md). |

@@ -39,7 +39,7 @@ Nor can the generator serve as a yardstick, since it changed too. The changes' o
 
 A second try had 8% stolen, and took 163 µs at 116,000/s. Files, journals and page faults in the kernel took 19 µs of that, against 3.5 in the first column. It was the first run on a new virtual machine, so we guess that the host was still supplying its memory.
 
-Whole runs of 7e7d8cf9 by turns with 0.8.0 are in [the manual](../docs/performance.md#the-main-job). **A saturated request costs 0.77 of 0.8.0's by the medians, where 5490dd96 cost 0.79, so the changes that followed this table hardly show there,** though their own figures add up to about 9%. A write's median fell from 2.9 to 2.7 ms.
+Whole runs of 7e7d8cf9 by turns with 0.8.0 are in [the earlier figures](earlier-figures.md). **A saturated request costs 0.77 of 0.8.0's by the medians, where 5490dd96 cost 0.79, so the changes that followed this table hardly show there,** though their own figures add up to about 9%. A write's median fell from 2.9 to 2.7 ms.
 The first try of that comparison was void, as the host took 160 to 510 s from each round. Saturated, 0.8.0 then served 51, 41 and 84 thousand requests/s, and 7e7d8cf9 served 72, 60 and 112. Their writes' medians at 30,000/s were 12, 9 and 12 ms, and 3, 26 and 10.
 
 **The least** adds up operations that small programs timed, on a like machine with Intel processors. A send and a receive on loopback take 6.6 µs, and sending a document 28, for 3.5% of requests. An HMAC takes 0.55, and parsing is an estimate, as are lookups and copies.
