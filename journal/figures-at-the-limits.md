@@ -1,6 +1,6 @@
 # The figures after the work at the limits
 
-**A crowd now costs little, and three nodes hold 150,000 requests/s in memory on a quiet host. On disk they still do not hold 90,000 for a minute, and there the tail was longer than 0.9.0's in all three pairs.**
+**A crowd now costs little, and three nodes hold 150,000 requests/s in memory on a quiet host. On disk they still do not hold 90,000 for a minute, and there the tail was longer than 0.9.0's in five pairs of six.**
 
 78625918 (0.9.0) and 66eca4b5 (*now*) ran by turns on 32 virtual EPYC cores, three times each, under the newer generator. [The manual](../docs/performance.md) has the commands. Each cell lists the runs in order, and none is left out. No answer was wrong.
 Each load had a fresh cluster, but for the light one, which followed 30,000/s on the same. The limit on open files was 20,000. The build lacks 58d2b2cb, which halves the rounds beside a crowd.
@@ -75,3 +75,18 @@ At 30,000/s, a request wrote 4,177, 4,477, 4,762 bytes, against 6,874, 6,548, 6,
 Both builds wrote 3,100 to 3,200 bytes a request. Ours missed a target in 7, 9 and 3 of the twelve windows of 5 s, and 0.9.0 in 3, 6 and 2.
 The host stole up to 15% of a second from our first run, and up to 16% from 0.9.0's. **It stole nothing from our second, in which reads too had a p99 of 123 ms.** Reads stayed at 5 to 6 ms in all of 0.9.0's runs.
 That run was slow from its first window, and the run of 0.9.0 just before it was that build's worst, so a slow spell of the disk may have covered both. But these runs did not record their syncs, and three pairs cannot tell a spell from a fault of the build. The next step is to repeat them with `--explain`.
+
+## The minute on disk, again
+
+The newer build had always run second, so we repeated 90,000 requests/s on another host with d23556cb first, and with `--explain`. The host's share is the time that its processors were waited for.
+
+| | d23556cb | 0.9.0 |
+| --- | --- | --- |
+| Row writes' p99, ms | **254, 51,** 12.3 | 65, 27, 113 |
+| Their median | 7.2, **7.3,** 4.2 | 7.3, 5.5, 5.1 |
+| Row reads' p99 | **184, 6.9,** 5.0 | 15, 5.5, 13 |
+| Puts' median | **17.9, 17.4,** 8.5 | 13.1, 10.0, 9.0 |
+| The host's share, % | 4, 1, 0 | 4, 1, 0 |
+
+The third run of d23556cb is the only one of twelve that met the targets. In every run the slowest second had a sync of 16 to 256 ms.
+**Five pairs of six suggest a regression, and do not prove one.** [Blobs that take turns](blob-turns.md) are the first thing to switch off and on within one run, since puts were slower too, though that change did better in its own three pairs.
